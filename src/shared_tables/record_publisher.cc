@@ -1,5 +1,8 @@
 #include "shared_tables/record_publisher.h"
 
+#include <absl/strings/str_split.h>
+#include <unistd.h>
+
 #include "base/counter.h"
 #include "client/session/session.h"
 #include "protocol/directory_snapshot.h"
@@ -24,6 +27,16 @@ static_assert(shared_cache::kUnlistedName == kSnapshotListName);
 template <typename Value>
 std::string encode_value(const Value& value) {
   return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+// Makes the leader resolve `path` as well, up to its first "..".
+void add_next_names(std::string_view path, proto::Query::Lookup& lookup) {
+  const std::vector<std::string> names =
+      absl::StrSplit(std::string(path), '/', absl::SkipEmpty());
+  for (const std::string& name : names) {
+    if (name == "..") return;
+    if (name != ".") lookup.add_next_names(name);
+  }
 }
 
 }  // namespace
@@ -100,6 +113,16 @@ RecordPublisher::CachedValue RecordPublisher::find_value(const Domain& domain,
   return {result->symlink_target()};
 }
 
+bool RecordPublisher::publish_listing(Domain& domain,
+                                      const shared_cache::PathWalk& walk) {
+  // The walk has last read the inode of the directory, and may search it.
+  if ((walk.inode.access & R_OK) == 0) return false;
+  const RecordKey key{RecordKind::kListing, walk.missing_key.inode_id};
+  const CachedValue value = find_value(domain, key);
+  if (value.bytes) domains_.insert_record(domain, key, *value.bytes);
+  return value.bytes.has_value();
+}
+
 // The table has a listing only while the domain may read and search the
 // directory.
 void RecordPublisher::publish_siblings(Domain& domain, uint64_t parent_id,
@@ -147,12 +170,18 @@ Task<void> RecordPublisher::publish_path(std::shared_ptr<Domain> domain,
                        walk.get_name(walk.get_depth()));
     }
     if (!walk.needs_record(outcome, now.time_since_epoch().count())) co_return;
-    const CachedValue value = find_value(*domain, walk.missing_key);
+    CachedValue value = find_value(*domain, walk.missing_key);
     if (value.bytes) {
       COUNT_EVENT("preload.record_published");
       domains_.insert_record(*domain, walk.missing_key, *value.bytes);
       continue;
     }
+    Session& session = client_.get_session();
+    // The client derives the absence from a listing, without a lease on the
+    // entry. A record of the entry would never be recalled.
+    const bool is_derived = value.query && value.query->has_lookup() &&
+                            session.find_leased_result(*value.query);
+    if (is_derived && publish_listing(*domain, walk)) continue;
     // The same query again means that its result was not leased.
     if (!value.query || value.query->SerializeAsString() == last_query) {
       COUNT_EVENT("preload.record_uncacheable");
@@ -161,9 +190,16 @@ Task<void> RecordPublisher::publish_path(std::shared_ptr<Domain> domain,
       co_return;
     }
     last_query = value.query->SerializeAsString();
+    if (value.query->has_lookup()) {
+      add_next_names(walk.get_remaining_path(), *value.query->mutable_lookup());
+    }
     // The kernel's call reports an error.
-    std::ignore = co_await client_.get_session().read(operation.get_value(),
-                                                      *value.query);
+    if (is_derived) {
+      value.query->set_has_cache_lease(true);
+      std::ignore = co_await session.fetch(operation.get_value(), *value.query);
+    } else {
+      std::ignore = co_await session.read(operation.get_value(), *value.query);
+    }
   }
 }
 

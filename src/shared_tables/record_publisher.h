@@ -53,6 +53,9 @@ class RecordPublisher {
   CachedValue find_listing_value(uint64_t inode_id);
   CachedValue find_value(const Domain& domain,
                          const shared_cache::RecordKey& key);
+  // Publishes the listing from which the client derives that `walk.missing_key`
+  // is absent. Returns false if the domain may not read it.
+  bool publish_listing(Domain& domain, const shared_cache::PathWalk& walk);
   // Publishes what the client has prefetched for a scan such as ls -l.
   void publish_siblings(Domain& domain, uint64_t parent_id,
                         std::string_view name);

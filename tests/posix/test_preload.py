@@ -283,6 +283,20 @@ def test_table_has_only_permitted_names(mounts, agents):
 
 
 @requires_root
+def test_absent_name_from_cached_listing_is_recalled_and_reveals_no_name(mounts, agents):
+    agents.switch_user(UNPRIVILEGED_ID)
+    agents.fill_table(join_paths(mounts[0], ["latest"]))
+    for name in ["shot", "unlisted"]:
+        os.listdir(mounts[0] / name)
+        path = str(mounts[0] / name / "later")
+        agents.fill_table([path])
+        (mounts[1] / name / "later").touch()
+        assert agents.preloaded.run_call("stat", path)[stat.ST_SIZE] == 0
+    [content] = agents.preloaded.run_call("read_shared_tables")
+    assert "later" in content and "file" not in content
+
+
+@requires_root
 def test_credential_change_applies_to_next_call(mounts, agents):
     os.chown(mounts[1] / "private", 0, OTHER_ID)
     (mounts[1] / "private").chmod(0o750)

@@ -1,8 +1,27 @@
 #include "client/session/metadata_cache.h"
 
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "protocol/directory_snapshot.h"
 #include "protocol/permission_key.h"
 
 namespace arenafs {
+namespace {
+
+// Bounds the entries that one list_neighbor_files() examines.
+constexpr int kMaxNeighborCount = 256;
+
+// The leader refuses an invalid name, and resolves that of the snapshot list.
+bool can_be_listed(const std::string& name) {
+  return !name.empty() && name != "." && name != ".." &&
+         name != kSnapshotListName && name.size() <= kMaxNameLength &&
+         name.find_first_of(std::string_view("/\0", 2)) == std::string::npos;
+}
+
+}  // namespace
 
 // SpaceUsedLong() is exact but uses reflection.
 uint64_t estimate_heap_size(const proto::QueryResult& result) {
@@ -13,7 +32,12 @@ SharedQueryResult MetadataCache::find(const proto::Query& query) {
   if (query.has_lookup()) {
     const std::optional<InodeId> inode_id =
         find_entry(query.lookup().parent_id(), query.lookup().name());
-    if (!inode_id) return nullptr;
+    if (!inode_id) {
+      return is_absent_from_listing(query.lookup().parent_id(),
+                                    query.lookup().name())
+                 ? absent_entry_
+                 : nullptr;
+    }
     return *inode_id == InodeId{}
                ? absent_entry_
                : find_part(to_integer(*inode_id), Part::kAttributes);
@@ -37,15 +61,42 @@ std::optional<InodeId> MetadataCache::find_entry(uint64_t parent_id,
   return InodeId{*inode_id};
 }
 
+std::vector<SharedQueryResult> MetadataCache::list_neighbor_files(
+    uint64_t inode_id) {
+  const Item* file = inodes_.find({inode_id, Part::kAttributes});
+  if (file == nullptr) return {};
+  std::vector<SharedQueryResult> files;
+  std::vector<uint64_t> directory_ids = {file->parent_id};
+  int entry_count = 0;
+  for (size_t index = 0; index < directory_ids.size(); ++index) {
+    const Item* listing = inodes_.find({directory_ids[index], Part::kListing});
+    if (listing == nullptr || listing->is_visited) continue;
+    entry_count += listing->result->entries_size();
+    if (entry_count > kMaxNeighborCount) break;
+    listing->is_visited = true;
+    for (const proto::DirectoryEntry& entry : listing->result->entries()) {
+      if (S_ISDIR(entry.mode())) directory_ids.push_back(entry.inode_id());
+      if (!S_ISREG(entry.mode()) || entry.inode_id() == inode_id) continue;
+      // Not a use: the caller only reads the immutable extents.
+      if (const Item* item =
+              inodes_.find({entry.inode_id(), Part::kAttributes})) {
+        files.push_back(item->result);
+      }
+    }
+  }
+  return files;
+}
+
 void MetadataCache::insert(const proto::Query& query,
-                           const SharedQueryResult& result) {
+                           const SharedQueryResult& result,
+                           bool is_speculative) {
   const uint64_t inode_id = result->attributes().inode_id();
   if (query.has_lookup() && result->is_entry_leased()) {
     entries_.insert({query.lookup().parent_id(), query.lookup().name()},
                     inode_id, 2 * query.lookup().name().size());
   }
   if (query.has_get_inode() && result->is_entry_leased()) {
-    inodes_.insert({inode_id, Part::kPermissions}, result,
+    inodes_.insert({inode_id, Part::kPermissions}, {result},
                    estimate_heap_size(*result));
   }
   if (!result->is_inode_leased()) return;
@@ -58,21 +109,28 @@ void MetadataCache::insert(const proto::Query& query,
   } else if (query.get_inode().with_extended_attributes()) {
     part = Part::kExtendedAttributes;
   }
-  inodes_.insert({inode_id, part}, result, estimate_heap_size(*result));
+  inodes_.insert({inode_id, part},
+                 {.result = result,
+                  .parent_id = query.lookup().parent_id(),
+                  .is_unused = is_speculative},
+                 estimate_heap_size(*result));
 }
 
-void MetadataCache::erase(const proto::CacheKey& key) {
+bool MetadataCache::erase(const proto::CacheKey& key) {
   if (key.name() == kPermissionKeyName) {
     inodes_.erase({key.inode_id(), Part::kPermissions});
   }
   if (!key.name().empty()) {
     entries_.erase({key.inode_id(), key.name()});
-    return;
+    return false;
   }
+  const Item* item = inodes_.find({key.inode_id(), Part::kAttributes});
+  const bool is_unused = item != nullptr && item->is_unused;
   for (const Part part :
        {Part::kAttributes, Part::kExtendedAttributes, Part::kListing}) {
     inodes_.erase({key.inode_id(), part});
   }
+  return is_unused;
 }
 
 void MetadataCache::clear() {
@@ -81,8 +139,24 @@ void MetadataCache::clear() {
 }
 
 SharedQueryResult MetadataCache::find_part(uint64_t inode_id, Part part) {
-  const SharedQueryResult* result = inodes_.find({inode_id, part});
-  return result == nullptr ? nullptr : *result;
+  const Item* item = inodes_.find({inode_id, part});
+  if (item == nullptr) return nullptr;
+  if (std::exchange(item->is_unused, false)) {
+    COUNT_EVENT("client.speculative_result_used");
+    prefetch_budget_.record_first_use();
+  }
+  return item->result;
+}
+
+bool MetadataCache::is_absent_from_listing(uint64_t parent_id,
+                                           const std::string& name) {
+  const Item* listing = inodes_.find({parent_id, Part::kListing});
+  return listing != nullptr && can_be_listed(name) &&
+         std::ranges::none_of(listing->result->entries(),
+                              [&](const proto::DirectoryEntry& entry) {
+                                return entry.name() == name;
+                              }) &&
+         find_part(parent_id, Part::kListing) != nullptr;
 }
 
 }  // namespace arenafs

@@ -80,6 +80,23 @@ bool DroppedKeyTable::is_cacheable(uint64_t inode_id, std::string_view name,
   return slot.pending_count == 0 && slot.end_clock <= start_clock;
 }
 
+void DroppedKeyTable::record_recall(const proto::CacheKey& key,
+                                    uint64_t notice_sequence) {
+  slots_[get_slot_index(key.inode_id(), key.name())].recall_sequence =
+      notice_sequence;
+}
+
+bool DroppedKeyTable::is_recalled_after(uint64_t inode_id,
+                                        std::string_view name,
+                                        uint64_t notice_sequence) const {
+  return slots_[get_slot_index(inode_id, name)].recall_sequence >
+         notice_sequence;
+}
+
+void DroppedKeyTable::clear_recalls() {
+  for (Slot& slot : slots_) slot.recall_sequence = 0;
+}
+
 void DroppedKeyTable::begin_mutation(const proto::CacheUpdate& update) {
   for (const proto::CacheKey& key : update.dropped_keys()) {
     ++slots_[get_slot_index(key.inode_id(), key.name())].pending_count;

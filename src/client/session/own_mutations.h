@@ -14,7 +14,8 @@ proto::CacheUpdate plan_cache_update(const proto::Mutation& mutation,
 
 // The keys that this member's mutations have dropped. The leader forgets such a
 // key at some time during the mutation, so a result that overlaps the mutation
-// is not leased, whatever it says. Keys that share a hash count as one.
+// is not leased, whatever it says. Also has the last recall of each key. Keys
+// that share a hash count as one.
 class DroppedKeyTable {
  public:
   // Take it before a request is sent.
@@ -23,6 +24,13 @@ class DroppedKeyTable {
   // cached under this key.
   bool is_cacheable(uint64_t inode_id, std::string_view name,
                     uint64_t start_clock) const;
+
+  void record_recall(const proto::CacheKey& key, uint64_t notice_sequence);
+  // Whether a recall of this key follows a QueryResult.notice_sequence.
+  bool is_recalled_after(uint64_t inode_id, std::string_view name,
+                         uint64_t notice_sequence) const;
+  // The sequences of a new session start again.
+  void clear_recalls();
 
   void begin_mutation(const proto::CacheUpdate& update);
   // These two bracket the caching of the mutation's own results.
@@ -33,6 +41,7 @@ class DroppedKeyTable {
   struct Slot {
     uint64_t pending_count = 0;
     uint64_t end_clock = 0;
+    uint64_t recall_sequence = 0;
   };
 
   static constexpr size_t kSlotCount = 1024;

@@ -4,6 +4,7 @@
 #include "protocol/directory_snapshot.h"
 #include "protocol/key_query.h"
 #include "protocol/limits.h"
+#include "protocol/permission_key.h"
 
 namespace arenafs {
 
@@ -34,10 +35,12 @@ void Session::reset() {
   changing_sequences_.clear();
   change_applied_.notify_all();
   last_recall_sequence_ = 0;
+  dropped_keys_.clear_recalls();
   cache_expiry_ = TimePoint::min();
   update_usability();
   closed_inode_ids_.clear();
   answered_sequence_ = 0;
+  unused_inode_ids_.clear();
 }
 
 TimePoint Session::get_lease_expiry(const proto::Attributes& attributes) {
@@ -59,17 +62,49 @@ Task<Result<uint64_t>> Session::wait_for_id(Operation operation) {
 
 Task<Result<SharedQueryResult>> Session::read(Operation operation,
                                               proto::Query query) {
-  if (use_cache()) {
-    if (SharedQueryResult result = cache_.find(query)) {
-      COUNT_EVENT("client.cache_hit");
+  if (SharedQueryResult result = find_leased_result(query)) {
+    COUNT_EVENT("client.cache_hit");
+    co_return std::move(result);
+  }
+  const std::string key = PendingMisses::make_key(query);
+  if (const auto miss = pending_misses_.find_miss(key); miss && use_cache()) {
+    do {
+      CO_RETURN_IF_ERROR(
+          co_await membership_.wait_for_change(*miss, operation));
+    } while (pending_misses_.find_miss(key) == miss);
+    if (SharedQueryResult result = find_leased_result(query)) {
+      COUNT_EVENT("client.query_shared");
       co_return std::move(result);
     }
-    query.set_has_cache_lease(true);
   }
+  query.set_has_cache_lease(use_cache());
+  if (key.empty()) co_return co_await fetch(operation, std::move(query));
+
+  const bool is_pending = pending_misses_.begin_miss(key);
+  Result<SharedQueryResult> result =
+      co_await fetch_with_prefetch(operation, query);
+  pending_misses_.record_result(key, cache_.find(query) != nullptr);
+  if (is_pending) pending_misses_.end_miss(key);
+  co_return std::move(result);
+}
+
+Task<Result<SharedQueryResult>> Session::fetch_with_prefetch(
+    Operation operation, proto::Query query) {
+  bool is_new_key = query.has_list_directory();
   if (query.has_lookup()) {
     prefetcher_.extend_query(query, cache_, runtime_.get_time());
+    const uint64_t parent_id = query.lookup().parent_id();
+    query.set_has_listing(cache_.has_listing(parent_id));
+    is_new_key = !cache_.find_entry(parent_id, query.lookup().name());
   }
-  co_return co_await fetch(operation, std::move(query));
+  PrefetchBudget& tokens = cache_.get_prefetch_budget();
+  const uint32_t budget = is_new_key ? tokens.reserve_tokens() : 0;
+  query.set_prefetch_budget(budget);
+  Result<SharedQueryResult> result =
+      co_await fetch(operation, std::move(query));
+  tokens.return_tokens(
+      budget, result.has_error() ? 0 : result.get_value()->prefetch_cost());
+  co_return std::move(result);
 }
 
 void Session::record_listing(const proto::Query::ListDirectory& request,
@@ -175,21 +210,30 @@ void Session::end_update(const proto::CacheUpdate& update, uint64_t token,
 
 SharedQueryResult Session::store_result(const proto::Query& query,
                                         proto::QueryResult result,
-                                        RequestStart start) {
-  if (!dropped_keys_.is_cacheable(query.lookup().parent_id(),
-                                  query.lookup().name(), start.clock)) {
-    result.clear_is_entry_leased();
-  }
-  if (!dropped_keys_.is_cacheable(result.attributes().inode_id(), "",
-                                  start.clock)) {
-    result.clear_is_inode_leased();
-  }
+                                        RequestStart start,
+                                        bool is_speculative) {
+  const auto is_still_leased = [&](uint64_t inode_id, std::string_view name) {
+    if (dropped_keys_.is_recalled_after(inode_id, name,
+                                        result.notice_sequence())) {
+      COUNT_EVENT("client.reply_overtaken");
+      return false;
+    }
+    return dropped_keys_.is_cacheable(inode_id, name, start.clock);
+  };
+  const uint64_t inode_id = result.attributes().inode_id();
+  result.set_is_entry_leased(
+      result.is_entry_leased() &&
+      (query.has_lookup()
+           ? is_still_leased(query.lookup().parent_id(), query.lookup().name())
+           : is_still_leased(inode_id, kPermissionKeyName)));
+  result.set_is_inode_leased(result.is_inode_leased() &&
+                             is_still_leased(inode_id, ""));
   SharedQueryResult shared =
       std::make_shared<proto::QueryResult>(std::move(result));
   if (shared->notice_sequence() < last_recall_sequence_) {
     COUNT_EVENT("client.reply_overtaken");
   } else if (id_ != 0 && id_ == start.session_id) {
-    cache_.insert(query, shared);
+    cache_.insert(query, shared, is_speculative);
   }
   return shared;
 }
@@ -198,8 +242,12 @@ void Session::store_prefetched_keys(
     google::protobuf::RepeatedPtrField<proto::PrefetchedKey> keys,
     RequestStart start) {
   for (proto::PrefetchedKey& key : keys) {
-    store_result(make_key_query(key.key()), std::move(*key.mutable_result()),
-                 start);
+    proto::Query query = make_key_query(key.key());
+    if (key.is_listing()) {
+      query.mutable_list_directory()->set_inode_id(key.key().inode_id());
+    }
+    store_result(query, std::move(*key.mutable_result()), start,
+                 key.is_speculative());
   }
 }
 
@@ -207,10 +255,16 @@ void Session::drop_key(const proto::CacheKey& key, bool is_recall) {
   if (key.name() == kSnapshotKeyName) {
     // Only a deletion recalls it, and only from the members that have read it.
     drop_all_keys();
+    last_recall_sequence_ = processed_sequence_;
     metadata_.get_snapshot_inodes().remove_snapshot(key.inode_id());
     return;
   }
-  cache_.erase(key);
+  if (is_recall) dropped_keys_.record_recall(key, processed_sequence_);
+  if (cache_.erase(key) && is_recall) {
+    COUNT_EVENT("client.speculative_result_recalled");
+    cache_.get_prefetch_budget().record_unused_recall();
+    unused_inode_ids_.push_back(key.inode_id());
+  }
   for (CacheMirror* mirror : mirrors_) {
     mirror->drop_key(InodeId{key.inode_id()}, key.name());
   }
@@ -324,6 +378,10 @@ Task<Result<void>> Session::poll(Operation operation) {
                                        closed_inode_ids_.end());
   poll.set_answered_sequence(std::exchange(answered_sequence_, 0));
   closed_inode_ids_.clear();
+  // Never repeated, because the leader can prefetch these inodes again.
+  poll.mutable_unused_inode_ids()->Add(unused_inode_ids_.begin(),
+                                       unused_inode_ids_.end());
+  unused_inode_ids_.clear();
 
   const Result<proto::MetadataResponse> response =
       co_await send(operation, request);
@@ -355,7 +413,6 @@ void Session::process_notices(
     processed_sequence_ = notice.sequence();
     if (notice.has_recall()) {
       COUNT_EVENT("client.recall");
-      last_recall_sequence_ = notice.sequence();
       for (const proto::CacheKey& key : notice.recall().keys()) {
         drop_key(key, /*is_recall=*/true);
       }

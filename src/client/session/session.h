@@ -12,6 +12,7 @@
 #include "client/session/metadata_client.h"
 #include "client/session/own_mutations.h"
 #include "client/session/page_leases.h"
+#include "client/session/pending_misses.h"
 
 namespace arenafs {
 
@@ -69,7 +70,8 @@ class Session : public Membership::Observer,
     for (CacheMirror* mirror : mirrors_)
       mirror->set_lease_expiry(TimePoint::min());
   }
-  // Returns what the cache has for `query`, or null. The mirror may keep it.
+  // Returns what the cache has for `query`, or null. The mirror may keep it,
+  // but an absent name only if find_entry() has it.
   SharedQueryResult find_leased_result(const proto::Query& query) {
     return use_cache() ? cache_.find(query) : nullptr;
   }
@@ -104,6 +106,14 @@ class Session : public Membership::Observer,
   void record_listing(const proto::Query::ListDirectory& request,
                       const proto::QueryResult& page);
 
+  // Returns the cached results of the other regular files in the directory of
+  // the file `inode_id` and below it, nearest first, and at most 256. Omits a
+  // directory whose listing is not cached, or that an earlier call has covered.
+  // The results are only hints: they can be outdated, and open no file.
+  std::vector<SharedQueryResult> list_prefetched_files(InodeId inode_id) {
+    return cache_.list_neighbor_files(to_integer(inode_id));
+  }
+
   // Answers a report_when_closed notice.
   void report_closed(InodeId inode_id);
   // Follows those answers for the notice with `sequence`.
@@ -129,9 +139,13 @@ class Session : public Membership::Observer,
     uint64_t clock = 0;
   };
 
+  // As fetch(), with the prefetch that a miss of the cache justifies.
+  Task<Result<SharedQueryResult>> fetch_with_prefetch(Operation operation,
+                                                      proto::Query query);
   // Caches the parts of `result` that are still leased.
   SharedQueryResult store_result(const proto::Query& query,
-                                 proto::QueryResult result, RequestStart start);
+                                 proto::QueryResult result, RequestStart start,
+                                 bool is_speculative = false);
   void store_prefetched_keys(
       google::protobuf::RepeatedPtrField<proto::PrefetchedKey> keys,
       RequestStart start);
@@ -161,6 +175,7 @@ class Session : public Membership::Observer,
   PageLeases page_leases_{runtime_, membership_, metadata_, *this};
   MetadataCache cache_;
   ListingPrefetcher prefetcher_;
+  PendingMisses pending_misses_{runtime_};
   DroppedKeyTable dropped_keys_;
   ExternalCache* external_cache_ = nullptr;
   EntryObserver* observer_ = nullptr;
@@ -174,6 +189,7 @@ class Session : public Membership::Observer,
   std::set<uint64_t> changing_sequences_;
   TimePoint change_deadline_;
   Condition change_applied_{runtime_};
+  // Of the last recall that dropped every key.
   uint64_t last_recall_sequence_ = 0;
   TimePoint cache_expiry_ = TimePoint::min();
   // The cache was consulted since the last renewal.
@@ -182,6 +198,7 @@ class Session : public Membership::Observer,
   std::vector<uint64_t> closed_inode_ids_;
   // For the next poll.
   uint64_t answered_sequence_ = 0;
+  std::vector<uint64_t> unused_inode_ids_;
   Condition session_started_{runtime_};
   Condition inode_closed_{runtime_};
 };

@@ -32,27 +32,37 @@ void complete_cache_update(LeaderTerm& term, const PendingUpdate& update,
                 *response.get_value().mutable_prefetched_keys());
 }
 
+bool is_leasable_at_once(const LeaderTerm& term,
+                         const metadata::QueryOutcome& outcome,
+                         std::span<const KeyDigest> digests) {
+  return !outcome.result.has_error() && !is_unlinked(outcome) &&
+         !term.coherence.has_barrier(digests);
+}
+
+bool prefetch_key(LeaderTerm& term, Generation generation, uint64_t session_id,
+                  const proto::CacheKey& key, PrefetchedKeys& results) {
+  proto::Query query = make_key_query(key);
+  query.set_generation(to_integer(generation));
+  query.set_session_id(session_id);
+  metadata::QueryOutcome outcome = term.state.run_query(query);
+  const KeyDigestList digests = compute_digests(outcome.read_keys);
+  if (!is_leasable_at_once(term, outcome, digests)) return false;
+  record_query_outcome(term, query, outcome, digests);
+  proto::QueryResult& result = outcome.result.get_value();
+  if (!result.is_entry_leased() && !result.is_inode_leased()) return false;
+  COUNT_EVENT("metadata_server.key_prefetched");
+  proto::PrefetchedKey& prefetched = *results.Add();
+  *prefetched.mutable_key() = key;
+  *prefetched.mutable_result() = std::move(result);
+  return true;
+}
+
 void prefetch_keys(LeaderTerm& term, Generation generation, uint64_t session_id,
                    const CacheKeys& keys, PrefetchedKeys& results) {
   for (int index = 0; index < std::min(keys.size(), kMaxPrefetchedKeyCount) &&
                       term.sessions.is_current(generation, session_id);
        ++index) {
-    proto::Query query = make_key_query(keys[index]);
-    query.set_generation(to_integer(generation));
-    query.set_session_id(session_id);
-    metadata::QueryOutcome outcome = term.state.run_query(query);
-    const KeyDigestList digests = compute_digests(outcome.read_keys);
-    if (outcome.result.has_error() || is_unlinked(outcome) ||
-        term.coherence.has_barrier(digests)) {
-      continue;
-    }
-    record_query_outcome(term, query, outcome, digests);
-    proto::QueryResult& result = outcome.result.get_value();
-    if (!result.is_entry_leased() && !result.is_inode_leased()) continue;
-    COUNT_EVENT("metadata_server.key_prefetched");
-    proto::PrefetchedKey& prefetched = *results.Add();
-    *prefetched.mutable_key() = keys[index];
-    *prefetched.mutable_result() = std::move(result);
+    prefetch_key(term, generation, session_id, keys[index], results);
   }
 }
 

@@ -4,6 +4,8 @@
 
 #include "base/identifiers.h"
 #include "base/result.h"
+#include "metadata/state_machine.h"
+#include "metadata_server/coherence/key_digest.h"
 #include "protocol/metadata.pb.h"
 
 namespace arenafs::metadata_server {
@@ -27,6 +29,15 @@ PendingUpdate begin_cache_update(LeaderTerm& term, proto::Mutation& mutation);
 void complete_cache_update(LeaderTerm& term, const PendingUpdate& update,
                            Result<proto::MetadataResponse>& response);
 
+// Whether a reply may contain `outcome` without a wait. `digests` are those of
+// its read keys.
+bool is_leasable_at_once(const LeaderTerm& term,
+                         const metadata::QueryOutcome& outcome,
+                         std::span<const KeyDigest> digests);
+// Adds `key` to `results` if it can be leased without a wait. Requires that
+// `session_id` is current.
+bool prefetch_key(LeaderTerm& term, Generation generation, uint64_t session_id,
+                  const proto::CacheKey& key, PrefetchedKeys& results);
 // Adds to `results` those of `keys` that can be leased without a wait.
 void prefetch_keys(LeaderTerm& term, Generation generation, uint64_t session_id,
                    const CacheKeys& keys, PrefetchedKeys& results);

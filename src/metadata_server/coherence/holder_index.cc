@@ -86,6 +86,12 @@ void HolderIndex::remove_holder(Generation generation) {
   holders_.erase(holder);
 }
 
+size_t HolderIndex::get_key_count(Generation generation) const {
+  const std::shared_lock holders_lock(holders_mutex_);
+  const auto holder = holders_.find(generation);
+  return holder == holders_.end() ? 0 : holder->second.key_count.load();
+}
+
 void HolderIndex::prefetch_key(const KeyDigest& key) const {
   const Shard& shard = shards_[get_shard_index(key)];
   const std::scoped_lock lock(shard.mutex);

@@ -40,6 +40,7 @@ class HolderIndex {
   // Starts to load the slot of `key` into the CPU's cache.
   void prefetch_key(const KeyDigest& key) const;
 
+  size_t get_key_count(Generation generation) const;
   size_t get_pair_count() const { return pair_count_; }
   // Includes the pairs of removed members.
   size_t get_stored_pair_count() const {

@@ -12,8 +12,9 @@ namespace arenafs::metadata_server {
 // until it has not changed for kQuietPeriod.
 class HotKeyDetector {
  public:
-  // Above the three recalls of a file that is created, committed and renamed.
-  static constexpr int kHotRecallCount = 4;
+  // Above the four recalls of a directory in which a subdirectory and then a
+  // link to it are each created and renamed.
+  static constexpr int kHotRecallCount = 6;
   static constexpr Duration kRecallWindow = 2s;
   static constexpr Duration kQuietPeriod = 1s;
 

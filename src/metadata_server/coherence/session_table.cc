@@ -14,6 +14,13 @@ namespace {
 // No acknowledgement reaches this sequence.
 constexpr uint64_t kMaxSequence = std::numeric_limits<uint64_t>::max();
 
+HolderList merge_holders(HolderList first, const HolderList& second) {
+  if (second.empty()) return first;
+  HolderList holders;
+  std::ranges::set_union(first, second, std::back_inserter(holders));
+  return holders;
+}
+
 }  // namespace
 
 SessionLimits compute_session_limits(size_t max_keys_per_session,
@@ -202,16 +209,50 @@ void SessionTable::reveal_inode(Generation generation, InodeId inode_id) {
   }
 }
 
+bool SessionTable::reveal_speculatively(Generation generation,
+                                        InodeId inode_id) {
+  const std::scoped_lock lock(sessions_.at(generation).update_mutex);
+  if (speculative_inodes_.has_holder(inode_id, generation)) return false;
+  speculative_inodes_.add_holder(inode_id, generation);
+  return true;
+}
+
+void SessionTable::forget_unused_inodes(Generation generation,
+                                        uint64_t acknowledged_sequence,
+                                        std::span<const uint64_t> inode_ids) {
+  // Since a delayed poll was sent, take_inode_holders() can have allowed a
+  // second speculative result.
+  if (acknowledged_sequence <
+      get_notices(generation).get_acknowledged_sequence()) {
+    return;
+  }
+  for (const uint64_t inode_id : inode_ids) {
+    speculative_inodes_.remove_pair(InodeId{inode_id}, generation);
+  }
+}
+
+bool SessionTable::has_spare_capacity(Generation generation) const {
+  const auto is_below_half = [&](const HolderIndex& index) {
+    return !exceeds_limits(2 * index.get_key_count(generation),
+                           2 * index.get_pair_count());
+  };
+  return is_below_half(leased_keys_) && is_below_half(speculative_inodes_);
+}
+
 HolderList SessionTable::list_inode_holders(InodeId inode_id) const {
   HolderList holders;
-  for (const Generation generation : revealed_inodes_.get_holders(inode_id)) {
+  for (const Generation generation :
+       merge_holders(revealed_inodes_.get_holders(inode_id),
+                     speculative_inodes_.get_holders(inode_id))) {
     if (has_active_session(generation)) holders.push_back(generation);
   }
   return holders;
 }
 
 HolderList SessionTable::take_inode_holders(InodeId inode_id) {
-  HolderList holders = revealed_inodes_.take_holders(inode_id);
+  HolderList holders =
+      merge_holders(revealed_inodes_.take_holders(inode_id),
+                    speculative_inodes_.take_holders(inode_id));
   for (const Generation generation : unlisted_creators_) {
     if (std::ranges::find(holders, generation) == holders.end()) {
       holders.push_back(generation);
@@ -276,6 +317,7 @@ void SessionTable::end_session(Generation generation) {
   }
   session.notices = {};
   revealed_inodes_.remove_holder(generation);
+  speculative_inodes_.remove_holder(generation);
   end_unlisted_creates(generation);
   sessionless_.insert(generation);
   expiring_.insert(generation);

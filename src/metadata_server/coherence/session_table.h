@@ -39,7 +39,8 @@ SessionLimits compute_session_limits(size_t max_keys_per_session,
 // but its keys stay tracked until its cache lease expires or it is replaced.
 //
 // While no member is added or removed, any thread may call is_current(),
-// lease_key(), has_key_holder(), release_keys(), reveal_inode() and
+// lease_key(), has_key_holder(), release_keys(), reveal_inode(), is_revealed(),
+// reveal_speculatively(), has_spare_capacity() and
 // get_notices().get_last_sequence().
 class SessionTable {
  public:
@@ -111,6 +112,16 @@ class SessionTable {
   // Returns the holders of `key` whose cache lease has not expired.
   HolderList list_cache_holders(const KeyDigest& key) const;
   void reveal_inode(Generation generation, InodeId inode_id);
+  // As reveal_inode(), until forget_unused_inodes(). Returns false if the inode
+  // is already revealed in this way. Requires an active session.
+  bool reveal_speculatively(Generation generation, InodeId inode_id);
+  // See Poll.unused_inode_ids. Requires an active session.
+  void forget_unused_inodes(Generation generation,
+                            uint64_t acknowledged_sequence,
+                            std::span<const uint64_t> inode_ids);
+  // Whether the session is below half of its limits. Prefetch stops there, so
+  // that it cannot cause an overflow.
+  bool has_spare_capacity(Generation generation) const;
   // Every inode counts as revealed to the member between these calls, unless
   // its session ends. See StartSession.has_unlisted_creates.
   void begin_unlisted_creates(Generation generation) {
@@ -121,6 +132,7 @@ class SessionTable {
   }
   bool is_revealed(Generation generation, InodeId inode_id) const {
     return revealed_inodes_.has_holder(inode_id, generation) ||
+           speculative_inodes_.has_holder(inode_id, generation) ||
            unlisted_creators_.contains(generation);
   }
   // Returns the members with an active session whose kernel can have the inode.
@@ -152,7 +164,8 @@ class SessionTable {
     std::atomic<size_t> open_inode_count = 0;
     // The resource of which it has too much, or null.
     std::atomic<const char*> overflow = nullptr;
-    // Orders release_keys() with itself and with the end of the session.
+    // Orders release_keys() with itself and with the end of the session, and
+    // reveal_speculatively() with itself.
     std::mutex update_mutex;
     uint64_t last_update_sequence = 0;
     TimePoint cache_expiry = TimePoint::min();
@@ -184,6 +197,7 @@ class SessionTable {
   absl::btree_set<Generation> unlisted_creators_;
   HolderIndex leased_keys_;
   HolderIndex revealed_inodes_;
+  HolderIndex speculative_inodes_;
   KeyedCondition<Generation> notice_sent_;
   NoticeQueue empty_notices_;
   std::atomic<bool> has_overflow_ = false;

@@ -12,6 +12,8 @@ namespace {
 
 // Bounds the time for which a reader delays the next command.
 constexpr size_t kMaxBatchSize = 96;
+// The same for speculative results. Later queries move to the next batch.
+constexpr size_t kMaxBatchPrefetchCost = 512;
 // Further batches stay on the calling thread, which then reads fewer requests.
 constexpr size_t kMaxBatchCount = 256;
 // The time of one call's step.
@@ -88,18 +90,23 @@ struct RequestBatcher::Batch {
       encode_mutation_reply(step, remaining.substr(0, step.size));
       remaining.remove_prefix(step.size);
     }
-    for (QueryStep& step : queries) answer_query(step);
+    while (attempted_query_count < queries.size() &&
+           prefetch_cost < kMaxBatchPrefetchCost) {
+      answer_query(queries[attempted_query_count++]);
+    }
   }
 
-  void answer_query(QueryStep& step) const {
+  void answer_query(QueryStep& step) {
     RequestArena arena;
     const proto::MetadataRequest* request = arena.parse_request(step.call);
     if (request == nullptr) return;
     std::optional<Response> response =
         try_serve_query(*term, step.call.get_principal(), request->query());
     if (!response) return;
-    if (!response->has_error())
+    if (!response->has_error()) {
       response->get_value().set_group_version(group_version);
+      prefetch_cost += response->get_value().query_result().prefetch_cost();
+    }
     step.reply = std::make_unique<EncodedReply>(
         encode_result(step.call.get_request_id(), *response));
   }
@@ -130,12 +137,18 @@ struct RequestBatcher::Batch {
       }
     }
     send_replies(replies);
+    for (QueryStep& step : std::span(queries).subspan(attempted_query_count)) {
+      term->requests.add_query(std::move(step.call));
+    }
+    while (queries.size() > attempted_query_count) queries.pop_back();
     send_replies(queries);
   }
 
   std::shared_ptr<LeaderTerm> term;
   TimePoint start_time;
   std::vector<QueryStep> queries;
+  size_t attempted_query_count = 0;
+  size_t prefetch_cost = 0;
   std::vector<ProposalStep> proposals;
   std::vector<ReplyStep> replies;
   std::string responses;

@@ -4,6 +4,7 @@
 #include "metadata/state.h"
 #include "metadata_server/array/quarantined_space.h"
 #include "metadata_server/coherence/cache_updates.h"
+#include "metadata_server/coherence/directory_prefetch.h"
 #include "metadata_server/quota_moves.h"
 #include "metadata_server/requests/lease_requests.h"
 #include "metadata_server/requests/requests.h"
@@ -54,35 +55,6 @@ Task<Result<void>> wait_until_readable(LeaderTerm& term) {
   co_return co_await term.wait_for_barrier(std::move(initial_barrier));
 }
 
-void lease_result(LeaderTerm& term, const proto::Query& request,
-                  const metadata::CacheKeyList& read_keys,
-                  std::span<const KeyDigest> digests,
-                  proto::QueryResult& result) {
-  const Generation generation{request.generation()};
-  const proto::Attributes& attributes = result.attributes();
-  result.set_notice_sequence(
-      term.sessions.get_notices(generation).get_last_sequence());
-  for (size_t index = 0; index < read_keys.size(); ++index) {
-    const metadata::CacheKey& key = read_keys[index];
-    if (!key.name.empty()) {
-      // In a hot directory, an absent name is usually about to be created.
-      result.set_is_entry_leased(
-          (result.has_attributes() || !term.coherence.is_hot({key.inode_id})) &&
-          term.coherence.lease_key(generation, digests[index]));
-    } else if (key.inode_id == InodeId{attributes.inode_id()} &&
-               attributes.link_count() > 0) {
-      result.set_is_inode_leased(
-          term.coherence.lease_key(generation, digests[index]));
-      if (!result.is_inode_leased() && request.has_get_inode() &&
-          S_ISDIR(attributes.mode())) {
-        COUNT_EVENT("metadata_server.hot_directory_read");
-        result.set_is_entry_leased(term.coherence.lease_key(
-            generation, {key.inode_id, kPermissionKeyName}));
-      }
-    }
-  }
-}
-
 bool needs_confirmation(const LeaderTerm& term, const proto::Query& request) {
   return !request.has_cache_lease() ||
          !term.sessions.is_current(Generation{request.generation()},
@@ -103,6 +75,7 @@ Response make_query_response(LeaderTerm& term, const proto::Query& request,
     prefetch_keys(term, Generation{request.generation()}, request.session_id(),
                   request.prefetched_keys(), *result.mutable_prefetched_keys());
   }
+  prefetch_directory(term, request, result);
   return response;
 }
 
@@ -165,6 +138,35 @@ bool is_unlinked(const metadata::QueryOutcome& outcome) {
   if (outcome.result.has_error()) return false;
   const proto::QueryResult& result = outcome.result.get_value();
   return result.has_attributes() && result.attributes().link_count() == 0;
+}
+
+void lease_result(LeaderTerm& term, const proto::Query& request,
+                  const metadata::CacheKeyList& read_keys,
+                  std::span<const KeyDigest> digests,
+                  proto::QueryResult& result) {
+  const Generation generation{request.generation()};
+  const proto::Attributes& attributes = result.attributes();
+  result.set_notice_sequence(
+      term.sessions.get_notices(generation).get_last_sequence());
+  for (size_t index = 0; index < read_keys.size(); ++index) {
+    const metadata::CacheKey& key = read_keys[index];
+    if (!key.name.empty()) {
+      // In a hot directory, an absent name is usually about to be created.
+      result.set_is_entry_leased(
+          (result.has_attributes() || !term.coherence.is_hot({key.inode_id})) &&
+          term.coherence.lease_key(generation, digests[index]));
+    } else if (key.inode_id == InodeId{attributes.inode_id()} &&
+               attributes.link_count() > 0) {
+      result.set_is_inode_leased(
+          term.coherence.lease_key(generation, digests[index]));
+      if (!result.is_inode_leased() && request.has_get_inode() &&
+          S_ISDIR(attributes.mode())) {
+        COUNT_EVENT("metadata_server.hot_directory_read");
+        result.set_is_entry_leased(term.coherence.lease_key(
+            generation, {key.inode_id, kPermissionKeyName}));
+      }
+    }
+  }
 }
 
 void record_query_outcome(LeaderTerm& term, const proto::Query& request,

@@ -177,6 +177,10 @@ Task<Response> serve_poll(LeaderTerm& term, const proto::Poll& request) {
   if (!use_session(term, generation, request.session_id())) {
     co_return make_session_error(request);
   }
+  term.sessions.forget_unused_inodes(
+      generation, request.acknowledged_sequence(),
+      {request.unused_inode_ids().data(),
+       static_cast<size_t>(request.unused_inode_ids_size())});
   CO_RETURN_IF_ERROR(term.sessions.acknowledge_notices(
       generation, request.acknowledged_sequence()));
   if (!request.has_unlisted_creates()) {

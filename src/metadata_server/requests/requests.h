@@ -43,6 +43,12 @@ Task<Response> serve_poll(LeaderTerm& term, const proto::Poll& request);
 
 // Whether the result has the attributes of an inode without links.
 bool is_unlinked(const metadata::QueryOutcome& outcome);
+// The part of record_query_outcome() that sets the leases. Requires a current
+// session.
+void lease_result(LeaderTerm& term, const proto::Query& request,
+                  const metadata::CacheKeyList& read_keys,
+                  std::span<const KeyDigest> digests,
+                  proto::QueryResult& result);
 // Records what the member learns, and sets the leases of the result. No command
 // may be applied between the read of the state and this call. `digests` are
 // those of the read keys. A reader may call it, unless is_unlinked(outcome).

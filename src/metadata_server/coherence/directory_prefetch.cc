@@ -1,0 +1,234 @@
+#include "metadata_server/coherence/directory_prefetch.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/counter.h"
+#include "metadata/state.h"
+#include "metadata_server/coherence/cache_updates.h"
+#include "metadata_server/requests/requests.h"
+#include "protocol/limits.h"
+
+namespace arenafs::metadata_server {
+namespace {
+
+// An inode that has changed within this time will probably change again.
+constexpr Duration kMinInodeAge = 500ms;
+constexpr size_t kMaxSmallDirectorySize = 256;
+// Each of these costs as much as one result.
+constexpr size_t kScannedEntriesPerCost = 16;
+constexpr size_t kResultBytesPerCost = 512;
+
+auto get_entries(const metadata::State& state, InodeId directory_id) {
+  return state.entries.get_range({directory_id, 0},
+                                 {directory_id, metadata::kMaxUint64});
+}
+
+// Chooses the speculative results of one query.
+class SubtreePrefetcher {
+ public:
+  SubtreePrefetcher(LeaderTerm& term, const proto::Query& request,
+                    proto::QueryResult& result)
+      : term_(term),
+        state_(term.state.get_state()),
+        generation_{request.generation()},
+        result_(result),
+        budget_(
+            std::min<uint32_t>(request.prefetch_budget(), kMaxPrefetchBudget)),
+        max_change_time_ns_(term.runtime.get_wall_time_ns() -
+                            kMinInodeAge.count()) {}
+
+  // The lookup has found `child_id` in `parent_id`, or zero. It predicts no use
+  // of the other subdirectories, unless the whole tree is small.
+  void prefetch_for_lookup(InodeId parent_id, InodeId child_id,
+                           bool has_listing) {
+    const bool is_small_tree = fits_budget(parent_id);
+    const std::vector<InodeId> subdirectory_ids =
+        add_directory(parent_id, /*needs_listing=*/!has_listing);
+    add_subtrees({child_id});
+    if (is_small_tree) add_subtrees(subdirectory_ids);
+  }
+
+  void prefetch_for_listing(InodeId directory_id) {
+    add_subtrees(add_directory(directory_id, /*needs_listing=*/false));
+  }
+
+ private:
+  size_t get_remaining_budget() const {
+    return budget_ - result_.prefetch_cost();
+  }
+
+  // Exhausts the budget if it is below `cost`.
+  bool try_charge(size_t cost) {
+    const size_t remaining_budget = get_remaining_budget();
+    result_.set_prefetch_cost(result_.prefetch_cost() +
+                              std::min(cost, remaining_budget));
+    return cost <= remaining_budget;
+  }
+
+  // False for an inode that is no directory.
+  bool fits_budget(InodeId inode_id) const {
+    const metadata::DirectoryRow* directory =
+        state_->directories.find_row(inode_id);
+    return directory != nullptr && directory->totals.get_inode_count() +
+                                           directory->totals.directory_count <
+                                       get_remaining_budget();
+  }
+
+  int64_t get_change_time_ns(InodeId inode_id) const {
+    const metadata::Time time = state_->inodes.get_row(inode_id).change_time;
+    return Duration(std::chrono::seconds(time.seconds)).count() +
+           time.nanoseconds;
+  }
+
+  // Whether a lease on the inode will probably delay no writer.
+  bool is_stable(InodeId inode_id) const {
+    return get_change_time_ns(inode_id) <= max_change_time_ns_ &&
+           state_->write_leases.find_row(inode_id) == nullptr &&
+           !term_.coherence.is_hot(inode_id);
+  }
+
+  // Charges for the scan of the directory's entries.
+  bool is_small_directory(InodeId inode_id) {
+    const metadata::DirectoryRow* directory =
+        state_->directories.find_row(inode_id);
+    if (directory == nullptr ||
+        (directory->totals.directory_count == 0 &&
+         directory->totals.file_count > kMaxSmallDirectorySize) ||
+        state_->inodes.get_row(inode_id).link_count >
+            kMaxSmallDirectorySize + 2) {
+      return false;
+    }
+    size_t entry_count = 0;
+    for ([[maybe_unused]] const auto& entry : get_entries(*state_, inode_id)) {
+      if (++entry_count > kMaxSmallDirectorySize) break;
+    }
+    return try_charge(entry_count / kScannedEntriesPerCost) &&
+           entry_count <= kMaxSmallDirectorySize;
+  }
+
+  // Adds the listing and the entries of a small, stable directory. Returns the
+  // subdirectories among the added entries.
+  std::vector<InodeId> add_directory(InodeId inode_id, bool needs_listing) {
+    if (state_->inodes.find_row(inode_id) == nullptr || !is_stable(inode_id) ||
+        !is_small_directory(inode_id)) {
+      return {};
+    }
+    proto::Query query;
+    query.set_generation(to_integer(generation_));
+    if (needs_listing) {
+      query.mutable_list_directory()->set_inode_id(to_integer(inode_id));
+      add_result(query, inode_id);
+    }
+    query.mutable_lookup()->set_parent_id(to_integer(inode_id));
+    std::vector<InodeId> subdirectory_ids;
+    for (const auto& [key, entry] : get_entries(*state_, inode_id)) {
+      if (get_remaining_budget() == 0) break;
+      if (term_.sessions.is_revealed(generation_, entry.inode_id) ||
+          !is_stable(entry.inode_id)) {
+        continue;
+      }
+      query.mutable_lookup()->set_name(std::string(entry.name.get_text()));
+      if (add_result(query, inode_id) && S_ISDIR(entry.file_type)) {
+        subdirectory_ids.push_back(entry.inode_id);
+      }
+    }
+    return subdirectory_ids;
+  }
+
+  // Adds each subtree that fits as a whole, the most recently changed first.
+  void add_subtrees(std::vector<InodeId> stack) {
+    const auto get_time = [this](InodeId inode_id) {
+      return get_change_time_ns(inode_id);
+    };
+    if (stack.size() > 1) std::ranges::stable_sort(stack, {}, get_time);
+    while (!stack.empty()) {
+      const InodeId inode_id = stack.back();
+      stack.pop_back();
+      if (!fits_budget(inode_id)) continue;
+      std::ranges::copy(add_directory(inode_id, /*needs_listing=*/true),
+                        std::back_inserter(stack));
+    }
+  }
+
+  // `query` is a Lookup or a ListDirectory in `directory_id`.
+  bool add_result(const proto::Query& query, InodeId directory_id) {
+    metadata::QueryOutcome outcome = term_.state.run_query(query);
+    const KeyDigestList digests = compute_digests(outcome.read_keys);
+    if (!is_leasable_at_once(term_, outcome, digests)) return false;
+    proto::QueryResult& result = outcome.result.get_value();
+    if (!try_charge(1 + result.ByteSizeLong() / kResultBytesPerCost) ||
+        (query.has_lookup() &&
+         !term_.sessions.reveal_speculatively(
+             generation_, InodeId{result.attributes().inode_id()}))) {
+      return false;
+    }
+    lease_result(term_, query, outcome.read_keys, digests, result);
+    COUNT_EVENT("metadata_server.speculative_result");
+    proto::PrefetchedKey& prefetched = *result_.add_prefetched_keys();
+    prefetched.mutable_key()->set_inode_id(to_integer(directory_id));
+    prefetched.mutable_key()->set_name(query.lookup().name());
+    prefetched.set_is_listing(query.has_list_directory());
+    prefetched.set_is_speculative(true);
+    *prefetched.mutable_result() = std::move(result);
+    return true;
+  }
+
+  LeaderTerm& term_;
+  const std::shared_ptr<const metadata::State> state_;
+  const Generation generation_;
+  proto::QueryResult& result_;
+  const size_t budget_;
+  const int64_t max_change_time_ns_;
+};
+
+bool is_live_directory(const proto::Attributes& attributes) {
+  return S_ISDIR(attributes.mode()) && attributes.snapshot_id() == 0;
+}
+
+}  // namespace
+
+void prefetch_directory(LeaderTerm& term, const proto::Query& request,
+                        proto::QueryResult& result) {
+  const Generation generation{request.generation()};
+  if (request.snapshot_id() != 0 ||
+      !term.sessions.is_current(generation, request.session_id())) {
+    return;
+  }
+  InodeId parent_id{request.lookup().parent_id()};
+  const proto::Attributes* child = &result.attributes();
+  for (const std::string& name : request.lookup().next_names()) {
+    if (!is_live_directory(*child) ||
+        result.prefetched_keys_size() >= kMaxPrefetchedKeyCount) {
+      break;
+    }
+    proto::CacheKey key;
+    key.set_inode_id(child->inode_id());
+    key.set_name(name);
+    if (name.empty() || !prefetch_key(term, generation, request.session_id(),
+                                      key, *result.mutable_prefetched_keys())) {
+      break;
+    }
+    parent_id = InodeId{key.inode_id()};
+    child = &result.prefetched_keys().rbegin()->result().attributes();
+  }
+
+  if (request.prefetch_budget() == 0 ||
+      !term.sessions.has_spare_capacity(generation)) {
+    return;
+  }
+  SubtreePrefetcher prefetcher(term, request, result);
+  if (request.has_list_directory()) {
+    prefetcher.prefetch_for_listing(
+        InodeId{request.list_directory().inode_id()});
+  } else if (request.has_lookup()) {
+    prefetcher.prefetch_for_lookup(
+        parent_id, InodeId{is_live_directory(*child) ? child->inode_id() : 0},
+        request.has_listing() &&
+            parent_id == InodeId{request.lookup().parent_id()});
+  }
+}
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "protocol/metadata.pb.h"
+
+namespace arenafs::metadata_server {
+
+class LeaderTerm;
+
+// Adds to `result`, which answers `request`, the lookups of the rest of its
+// path, and speculative results from the last directory that it reads. All are
+// leased. A reader may call it. See docs/metadata-prefetch.md.
+void prefetch_directory(LeaderTerm& term, const proto::Query& request,
+                        proto::QueryResult& result);
+
+}  // namespace arenafs::metadata_server
