@@ -121,14 +121,30 @@ class Replica::Implementation {
   FileVerifier verifier{context};
 
  private:
+  Task<Result<void>> open_log(StoredState& state) {
+    const TimePoint start_time = context.runtime.get_time();
+    CO_ASSIGN_OR_RETURN(state, co_await context.log_store.open_log());
+    spdlog::info("read the log up to index={} in {} ms",
+                 state.terms.get_last().index,
+                 (context.runtime.get_time() - start_time) / 1ms);
+    co_return {};
+  }
+
   Task<Result<StoredState>> load_directory() {
     Directory& directory = context.directory;
     CO_RETURN_IF_ERROR(co_await directory.lock_directory());
     CO_RETURN_IF_ERROR(co_await directory.verify_identity());
-    CO_RETURN_IF_ERROR(co_await snapshot_manager.load_snapshot());
-    CO_ASSIGN_OR_RETURN(
-        StoredState state,
-        co_await context.log_store.open_log(snapshot_manager.get_position()));
+    // The log can be larger than the snapshot, and mostly waits for the disk.
+    StoredState state;
+    std::vector<Task<Result<void>>> tasks;
+    tasks.push_back(snapshot_manager.load_snapshot());
+    tasks.push_back(open_log(state));
+    const std::vector<Result<void>> results =
+        co_await collect_all(context.runtime, std::move(tasks));
+    for (const Result<void>& result : results) {
+      if (result.has_error()) co_return result.get_error();
+    }
+    context.log_store.continue_snapshot(snapshot_manager.get_position(), state);
     state.snapshot_configuration = snapshot_manager.get_loaded_configuration();
     CO_ASSIGN_OR_RETURN(context.is_marked_complete,
                         co_await directory.is_marked_complete());

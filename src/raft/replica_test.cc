@@ -246,6 +246,26 @@ TEST_F(ReplicaTest, LargeStateHasShortReplayAndKeepsLogForStoppedFollower) {
   EXPECT_EQ(get_counter("raft.snapshot_installed"), install_count);
 }
 
+TEST_F(ReplicaTest, FirstReplicaThatHasReplayedLeadsAfterTotalPowerLoss) {
+  // A batch ends with its segment, so a replay takes over 100 batch delays.
+  start_group(3, {.segment_size = 4 * kKiB});
+  commit_commands(100);
+  for (Node& fast_node : group_->nodes) {
+    ASSERT_TRUE(group_->wait_until_converged());
+    for (Node& node : group_->nodes) group_->cut_power(node);
+    group_->start_stopped_nodes();
+    for (Node& node : group_->nodes) {
+      node.application->delay_batches(*node.process,
+                                      &node == &fast_node ? 20ms : 100ms);
+    }
+    ASSERT_TRUE(group_->simulation.wait_until(
+        [&] { return group_->find_leader() != nullptr; }, 8s))
+        << group_->describe_nodes();
+    EXPECT_EQ(group_->find_leader(), &fast_node);
+    group_->simulation.advance_clock(30s);
+  }
+}
+
 TEST_F(ReplicaTest, FollowerCatchesUpAfterSlowSnapshotTransfer) {
   Node& leader = start_group(
       3, {.min_snapshot_log_size = 8 * kKiB, .segment_size = 32 * kKiB});

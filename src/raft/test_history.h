@@ -11,6 +11,7 @@
 
 #include "base/checksum.h"
 #include "raft/application.h"
+#include "runtime/runtime.h"
 
 namespace arenafs::raft {
 
@@ -71,7 +72,14 @@ class TestApplication final : public Application {
   uint64_t get_leader_term() const { return leader_term_; }
 
   void reject_commands() { rejects_commands_ = true; }
+  void delay_batches(Runtime& runtime, Duration delay) {
+    runtime_ = &runtime;
+    batch_delay_ = delay;
+  }
 
+  Task<void> prepare_to_apply() override {
+    if (runtime_ != nullptr) co_await runtime_->sleep_for(batch_delay_);
+  }
   Result<void> check_command(std::string_view /*command*/) const override {
     if (!rejects_commands_) return {};
     return Error{ErrorCode::kNotSupported, "unsupported command"};
@@ -152,6 +160,8 @@ class TestApplication final : public Application {
   uint64_t leader_term_ = 0;
   bool is_discarded_ = false;
   bool rejects_commands_ = false;
+  Runtime* runtime_ = nullptr;
+  Duration batch_delay_{};
 };
 
 }  // namespace arenafs::raft

@@ -134,6 +134,11 @@ void ConfigurationHistory::truncate_after(uint64_t index) {
                         configurations_.end());
 }
 
+void ConfigurationHistory::erase_through(uint64_t index) {
+  configurations_.erase(configurations_.begin(),
+                        configurations_.upper_bound(index));
+}
+
 void ConfigurationHistory::compact_through(uint64_t index) {
   const auto next = configurations_.upper_bound(index);
   if (next == configurations_.begin()) return;

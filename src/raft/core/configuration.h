@@ -54,6 +54,7 @@ class ConfigurationHistory {
   // Applies unless a configuration at or before `index` is known.
   void add_base(uint64_t index, const Configuration& configuration);
   void truncate_after(uint64_t index);
+  void erase_through(uint64_t index);
   // Keeps what get_configuration() needs from `index` on.
   void compact_through(uint64_t index);
 

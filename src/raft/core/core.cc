@@ -98,6 +98,8 @@ void Core::advance_state() {
   }
   if (election_) advance_election();
   if (leadership_) {
+    if (is_apply_lagging_ && applied_index_ < leadership_->get_first_index())
+      leadership_->handle_pending_replay();
     leadership_->advance_state();
     if (leadership_->must_step_down()) {
       COUNT_EVENT("raft.leader_stepped_down");

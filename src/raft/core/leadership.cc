@@ -292,6 +292,19 @@ void Leadership::handle_stalled_disk() {
   }
 }
 
+// After a restart of all replicas, the longest log wins the election, whatever
+// the age of its snapshot. A follower reports its lag one stall timeout after
+// it has learned the commit index.
+void Leadership::handle_pending_replay() {
+  if (state_.commit_index < first_index_ || transfer_) return;
+  replay_report_time_ = std::min(replay_report_time_,
+                                 state_.now + 2 * state_.timing.stall_timeout);
+  if (state_.now >= replay_report_time_ &&
+      !begin_transfer(std::nullopt).has_error()) {
+    COUNT_EVENT("raft.replaying_leader_handed_over");
+  }
+}
+
 void Leadership::advance_transfer() {
   if (!transfer_) return;
   if (state_.now >= transfer_->deadline ||

@@ -41,6 +41,9 @@ class Leadership {
   // change both the replicas and the witnesses. For the errors, see
   // Replica::change_configuration().
   Result<void> change_configuration(Configuration successor);
+  // Call it while the application has not reached get_first_index(), so that
+  // the leader cannot serve. Hands over to a follower that can.
+  void handle_pending_replay();
   // The leader is unhealthy until a majority has answered again.
   void record_pause() { resume_round_ = followers_.request_round(); }
 
@@ -84,6 +87,8 @@ class Leadership {
   // An entry appended while the disk was stalled, or zero.
   uint64_t probe_index_ = 0;
   TimePoint handover_time_ = kNoDeadline;
+  // From then on, the followers have reported whether they still replay.
+  TimePoint replay_report_time_ = kNoDeadline;
 };
 
 }  // namespace arenafs::raft

@@ -98,9 +98,9 @@ void replay_record(const wire::LogRecord& record, StoredState& state) {
   }
   for (const wire::Entry& entry : record.batch().entries()) {
     state.terms.append_term(entry.term());
-    const uint64_t index = state.terms.get_last().index;
-    if (entry.has_configuration() && index > state.snapshot_position.index) {
-      state.configurations.add_configuration(index, entry.configuration());
+    if (entry.has_configuration()) {
+      state.configurations.add_configuration(state.terms.get_last().index,
+                                             entry.configuration());
     }
   }
 }
@@ -111,9 +111,8 @@ LogStore::LogStore(Directory& directory, uint64_t segment_size)
     : directory_(directory),
       segment_size_(std::min(segment_size, kMaxSegmentSize / 2)) {}
 
-Task<Result<StoredState>> LogStore::open_log(LogPosition snapshot_position) {
-  StoredState state{.term = snapshot_position.term,
-                    .snapshot_position = snapshot_position};
+Task<Result<StoredState>> LogStore::open_log() {
+  StoredState state;
   CO_ASSIGN_OR_RETURN(const auto names, co_await directory_.list_files());
   for (const std::string& name : names) {
     uint64_t number = 0;
@@ -133,7 +132,14 @@ Task<Result<StoredState>> LogStore::open_log(LogPosition snapshot_position) {
   }
   // Formatting writes a record, and compaction keeps one.
   state.is_incomplete |= log_offset_ == 0;
+  co_return std::move(state);
+}
 
+void LogStore::continue_snapshot(LogPosition snapshot_position,
+                                 StoredState& state) {
+  state.term = std::max(state.term, snapshot_position.term);
+  state.snapshot_position = snapshot_position;
+  state.configurations.erase_through(snapshot_position.index);
   if (state.terms.get_base().index > snapshot_position.index) {
     COUNT_EVENT("raft.log_gap_found");
     spdlog::warn("{}: the entries from index={} to index={} are missing",
@@ -151,7 +157,6 @@ Task<Result<StoredState>> LogStore::open_log(LogPosition snapshot_position) {
     state.terms = TermMap(snapshot_position);
     state.configurations = {};
   }
-  co_return std::move(state);
 }
 
 Task<Result<bool>> LogStore::replay_segment(uint64_t number,

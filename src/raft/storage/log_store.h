@@ -21,10 +21,12 @@ class LogStore {
  public:
   LogStore(Directory& directory, uint64_t segment_size);
 
-  // Replays the segments, and returns the log that continues the snapshot at
-  // `snapshot_position`. After damage it returns the intact prefix and sets
+  // Replays the segments. After damage it returns the intact prefix and sets
   // `is_incomplete`. Nothing is discarded before the first append.
-  Task<Result<StoredState>> open_log(LogPosition snapshot_position);
+  Task<Result<StoredState>> open_log();
+  // Call it next, with that result. Changes `state` to the log that continues
+  // the snapshot at `snapshot_position`.
+  void continue_snapshot(LogPosition snapshot_position, StoredState& state);
 
   // Makes `record` durable. After an error, the only valid append is a retry
   // with the same record, and only if can_retry_append().

@@ -45,6 +45,7 @@ Task<Result<void>> SnapshotManager::load_snapshot() {
 }
 
 Task<Result<void>> SnapshotManager::restore_from_file() {
+  const TimePoint start_time = context_.runtime.get_time();
   SnapshotFileReader reader(context_.directory);
   wire::SnapshotChunk chunk;
   CO_RETURN_IF_ERROR(co_await reader.read_chunk(chunk));
@@ -55,6 +56,9 @@ Task<Result<void>> SnapshotManager::restore_from_file() {
   CO_RETURN_IF_ERROR(sink->install_state());
   position_ = decode_position(chunk.position());
   size_ = reader.get_offset();
+  spdlog::info("loaded a snapshot of size={} at index={} in {} ms", size_,
+               position_.index,
+               (context_.runtime.get_time() - start_time) / 1ms);
   context_.has_snapshot = true;
   if (chunk.has_configuration()) loaded_configuration_ = chunk.configuration();
   co_return {};
