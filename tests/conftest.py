@@ -18,7 +18,7 @@ import pytest
 pytest.register_assert_rewrite("farm_load", "fault_cluster", "fault_harness", "harness",
                                "history_run")
 
-from harness import Argument, Cluster  # noqa: E402
+from harness import TEST_DIRECTORY, Argument, Cluster  # noqa: E402
 from scheduling import (pytest_keyboard_interrupt, pytest_sessionstart,  # noqa: E402, F401
                         pytest_xdist_make_scheduler, restrict_cpus)
 
@@ -39,8 +39,7 @@ def pytest_runtest_setup(item: pytest.Item) -> None:
 @pytest.fixture
 def scratch_directory() -> Iterator[Path]:
     """A new directory that every user can search. Unlike tmp_path, it is always removed."""
-    parent = os.environ.get("ARENAFS_TEST_DIRECTORY", "/var/tmp")
-    directory = Path(tempfile.mkdtemp(prefix="arenafs-test.", dir=parent)).resolve()
+    directory = Path(tempfile.mkdtemp(prefix="arenafs-test.", dir=TEST_DIRECTORY)).resolve()
     directory.chmod(0o755)
     yield directory
     subprocess.run(["rm", "-rf", "--one-file-system", directory], check=True)

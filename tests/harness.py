@@ -20,6 +20,7 @@ from progress import CLUSTER_PATTERNS, ProgressDeadline, run_process
 REPOSITORY = Path(__file__).resolve().parents[1]
 BUILD_DIRECTORY = Path(
     os.environ.get("ARENAFS_BUILD_DIRECTORY", REPOSITORY / "build/release")).resolve()
+TEST_DIRECTORY = os.environ.get("ARENAFS_TEST_DIRECTORY", "/var/tmp")
 ARENAFS = BUILD_DIRECTORY / "arenafs"
 ARENAFS_BENCH = BUILD_DIRECTORY / "arenafs-bench"
 

@@ -7,7 +7,6 @@ the queue, so it may be incomplete.
 import os
 import signal
 import threading
-import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -16,7 +15,7 @@ import pytest
 from xdist.scheduler import LoadScheduling
 from xdist.workermanage import WorkerController
 
-from concurrency_limit import SAMPLE_SECONDS, ConcurrencyLimit
+from concurrency_limit import ConcurrencyLimit
 
 # scripts/common.sh starts one worker for each set of this many CPUs.
 MIN_CPU_SET_SIZE = 10
@@ -56,7 +55,7 @@ class LongestFirstScheduling(LoadScheduling):
             self.collection = next(iter(self.node2collection.values()))
             self.pending[:] = sorted(range(len(self.collection)), key=self._get_duration,
                                      reverse=True)
-            threading.Thread(target=self._follow_cpu_load, daemon=True).start()
+            threading.Thread(target=self._follow_load, daemon=True).start()
         self.check_schedule(None)
 
     def check_schedule(self, node, duration: float = 0) -> None:
@@ -97,11 +96,11 @@ class LongestFirstScheduling(LoadScheduling):
         with self._lock:
             return super().remove_node(node)
 
-    def _follow_cpu_load(self) -> None:
+    def _follow_load(self) -> None:
         while True:
-            time.sleep(SAMPLE_SECONDS)
+            has_spare_capacity = self._limit.measure_spare_capacity()
             with self._lock:
-                self._limit.update_value(self._count_tests())
+                self._limit.update_value(has_spare_capacity, self._count_tests())
                 self.check_schedule(None)
 
 

@@ -46,17 +46,20 @@ def test_worker_and_restarted_process_have_own_sessions(start_cluster: Callable[
     assert worker_id == "master" or os.getsid(0) == os.getpid()
 
 
-def test_concurrency_limit_follows_spare_cpu_time(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_concurrency_limit_follows_spare_capacity(monkeypatch: pytest.MonkeyPatch) -> None:
     tick_counts = [0, 0]
     monkeypatch.setattr(concurrency_limit, "read_tick_counts", lambda _: tuple(tick_counts))
+    monkeypatch.setattr(concurrency_limit, "SAMPLE_SECONDS", 0)
     limit = concurrency_limit.ConcurrencyLimit(range(32))
 
-    def add_sample(spare_percentage: int, running_count: int) -> int:
+    def add_sample(spare_percentage: int, running_count: int, sync_seconds: float = 0.005) -> int:
         tick_counts[0] += spare_percentage
         tick_counts[1] += 100
-        limit.update_value(running_count)
+        monkeypatch.setattr(concurrency_limit, "measure_sync_seconds", lambda _: sync_seconds)
+        limit.update_value(limit.measure_spare_capacity(), running_count)
         return limit.value
 
-    assert [add_sample(50, limit.value) for _ in range(3)] == [17, 18, 19]
-    assert add_sample(50, running_count=17) == 18, "an unused limit must not grow"
+    assert [add_sample(50, limit.value) for _ in range(4)] == [17, 18, 19, 20]
+    assert add_sample(50, running_count=18) == 19, "an unused limit must not grow"
+    assert add_sample(50, running_count=19, sync_seconds=0.3) == 18
     assert [add_sample(5, running_count=18) for _ in range(3)] == [17, 16, 16]

@@ -36,7 +36,7 @@ def start_status_page(cluster):
         ) as response:
             return json.load(response)
 
-    harness.wait_until(lambda: fetch_document("/targets"), "the status page answered", timeout=30)
+    harness.wait_until(lambda: fetch_document("/targets"), "the status page answered")
     return fetch_document
 
 

@@ -76,7 +76,7 @@ def run_case() -> None:
         print(f"leader without the complete log: {cluster.get_status()['leader']}")
         for name in (leader, "mount-0"):
             cluster.start_process(name)
-        wait_until(root.is_mount, "mount-0 started", timeout=40)
+        wait_until(root.is_mount, "mount-0 started")
         file_names = os.listdir(root)
         run_and_print(cluster, "status")
         print(f"file_names={file_names}")

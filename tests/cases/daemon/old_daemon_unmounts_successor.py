@@ -5,16 +5,13 @@ the local disk (P1).
 import contextlib
 import os
 import subprocess
-import time
 
 from case_setup import ARENAFS, IS_CONTROL, assert_correct, run_and_exit, start_mounts
+from harness import wait_until
 
 
 def wait_until_mounted(path):
-    deadline = time.monotonic() + 30
-    while not os.path.ismount(path):
-        assert time.monotonic() < deadline, f"{path} was not mounted"
-        time.sleep(0.1)
+    wait_until(lambda: os.path.ismount(path), f"{path} was mounted")
 
 
 @contextlib.contextmanager

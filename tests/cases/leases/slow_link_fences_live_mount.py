@@ -12,6 +12,7 @@ import tomllib
 import tcp_proxy
 from case_setup import (ARENAFS, IS_CONTROL, assert_correct, run_and_exit, run_json_command,
                         start_mounts)
+from harness import wait_until
 
 
 FAULT_SECONDS = 20
@@ -53,10 +54,7 @@ def restart_behind_proxies(directory):
         start_new_session=True,
     )
     try:
-        deadline = time.monotonic() + 20
-        while not os.path.ismount(directory + "/proxied"):
-            assert time.monotonic() < deadline, "mount A did not start in 20 s"
-            time.sleep(0.1)
+        wait_until(lambda: os.path.ismount(directory + "/proxied"), "mount A started")
         yield proxies
     finally:
         process.kill()

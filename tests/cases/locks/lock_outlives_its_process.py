@@ -13,6 +13,7 @@ import tomllib
 
 import tcp_proxy
 from case_setup import ARENAFS, IS_CONTROL, assert_correct, run_and_exit, start_mounts
+from harness import wait_until
 
 
 OPERATION_TIMEOUT_SECONDS = 10
@@ -84,10 +85,7 @@ def run_case():
         open(b + "/queue", "wb").close()
         mount, proxies = restart_behind_proxies(directory, loop)
         try:
-            deadline = time.monotonic() + 20
-            while not os.path.exists(directory + "/proxied/queue"):
-                assert time.monotonic() < deadline, "mount A did not start in 20 s"
-                time.sleep(0.1)
+            wait_until(lambda: os.path.exists(directory + "/proxied/queue"), "mount A started")
             job = subprocess.Popen(
                 [sys.executable, "-c", JOB, directory + "/proxied/queue"],
                 stdin=subprocess.PIPE,

@@ -62,7 +62,7 @@ def run_case(is_paused_leader: bool = False) -> None:
         print(f"leader without the complete log: {cluster.get_status()['leader']}")
         for name in (leader, "mount-0"):
             cluster.start_process(name)
-        wait_until(root.is_mount, "mount-0 started", timeout=40)
+        wait_until(root.is_mount, "mount-0 started")
         time.sleep(3)
         file_names = os.listdir(root)
         run_and_print(cluster, "status")
