@@ -193,6 +193,41 @@ TEST_F(ColdReadTest, DenselyReadFileIsPrefetched) {
   EXPECT_FALSE(read(file, list_tiles(60, /*stride=*/2)).has_error());
 }
 
+class SmallFileReadTest : public ColdReadTest {
+ protected:
+  // Creates a directory of small files, whose attributes the reader has cached.
+  std::vector<File> create_listed_files() {
+    const InodeId directory_id = run_.create_directory(writer_);
+    std::vector<File> files;
+    while (files.size() < 32)
+      files.push_back(run_.create_file(writer_, 48 * kKiB, directory_id));
+    simulation_.advance_clock(30s);
+    EXPECT_FALSE(simulation_.run_task(reader_.process, reader_.client.list_directory(directory_id, 0)).has_error());
+    for (const File& file : files) EXPECT_FALSE(read(file, {}).has_error());
+    reset_counts();
+    return files;
+  }
+};
+
+TEST_F(SmallFileReadTest, MissLoadsTheOtherFilesOfItsDirectory) {
+  const std::vector<File> files = create_listed_files();
+  EXPECT_FALSE(read(files[0], {{0, kTileSize}}).has_error());
+  simulation_.advance_clock(1s);
+  block_replies();
+  for (const File& file : files)
+    EXPECT_FALSE(read(file, {{0, kTileSize}}).has_error());
+  EXPECT_EQ(get_request_count(), files.size());
+}
+
+TEST_F(SmallFileReadTest, PrefetchingStopsIfItsFilesAreNotRead) {
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_FALSE(read(create_listed_files()[0], {{0, kTileSize}}).has_error());
+    simulation_.advance_clock(1s);
+    if (index == 0) EXPECT_EQ(get_request_count(), 32U);
+  }
+  EXPECT_EQ(get_request_count(), 1U);
+}
+
 class LowLatencyReadTest : public ColdReadTest {
  protected:
   LowLatencyReadTest()

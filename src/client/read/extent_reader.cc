@@ -15,11 +15,6 @@ Buffer clip(const Buffer& data, uint64_t data_offset, uint64_t start,
   return data.get_slice(start - data_offset, end - start);
 }
 
-uint64_t get_block_end(const proto::Extent& extent, uint64_t end) {
-  return std::min<uint64_t>(round_up(end, kChecksumBlockSize),
-                            extent.data_length());
-}
-
 }  // namespace
 
 void ExtentReader::set_cache_capacity(uint64_t capacity) {

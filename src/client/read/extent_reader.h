@@ -17,6 +17,12 @@ enum class CachePolicy : uint8_t {
   kBlocks,
 };
 
+// Rounds `end` up to a block boundary, or to the end of the extent's data.
+inline uint64_t get_block_end(const proto::Extent& extent, uint64_t end) {
+  return std::min<uint64_t>(round_up(end, kChecksumBlockSize),
+                            extent.data_length());
+}
+
 // Reads verified data of extents through the caches. Extents are immutable, so
 // those need no invalidation.
 class ExtentReader {

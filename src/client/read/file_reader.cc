@@ -162,6 +162,10 @@ Task<Result<std::shared_ptr<ReadWindow::Piece>>> FileReader::read_pieces(
     const std::function<bool()>& is_interrupted) {
   const ReadWindow::PieceList pieces =
       window_.start_read(operation, mapping, start, end);
+  if (start == 0) {
+    context_.small_files.record_first_read(*mapping,
+                                           /*is_miss=*/!pieces[0]->result);
+  }
   // A read from the caches does not wait, but obtaining `mapping` can have.
   CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
   for (const auto& piece : pieces) {

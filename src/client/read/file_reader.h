@@ -5,6 +5,7 @@
 
 #include "base/lru_cache.h"
 #include "client/read/read_window.h"
+#include "client/read/small_file_prefetcher.h"
 #include "client/session/session.h"
 
 namespace arenafs {
@@ -22,6 +23,7 @@ struct ReaderContext {
   // The last page of the extent map that each reader has fetched by offset.
   LruCache<const FileReader*, SharedQueryResult> map_pages;
   Prefetcher prefetcher;
+  SmallFilePrefetcher small_files{session, extents, prefetcher};
 };
 
 // Reads the committed contents of a file for one handle.

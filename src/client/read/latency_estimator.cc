@@ -52,6 +52,15 @@ void LatencyEstimator::end_request(const Request& request, bool has_succeeded,
       std::min(static_cast<double>(backlog_size) / transfer_seconds, kMaxRate));
 }
 
+Duration LatencyEstimator::get_latency() const {
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(latency_seconds_));
+}
+
+bool LatencyEstimator::is_congested() const {
+  return latency_seconds_ > kCongestedLatencySeconds;
+}
+
 bool LatencyEstimator::is_latency_high() const {
   return latency_seconds_ >= kHighLatencySeconds;
 }
@@ -60,7 +69,7 @@ uint64_t LatencyEstimator::get_miss_cost() const {
   const auto cost = static_cast<uint64_t>(
       std::min(latency_seconds_, kMaxQueueFactor * base_latency_seconds_) *
       get_rate());
-  return cost < kBulkSize || latency_seconds_ > kCongestedLatencySeconds
+  return cost < kBulkSize || is_congested()
              ? 0
              : std::min(cost, kMaxMissCost);
 }

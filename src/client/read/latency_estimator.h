@@ -21,6 +21,10 @@ class LatencyEstimator {
   Request start_request(uint64_t size, TimePoint now);
   void end_request(const Request& request, bool has_succeeded, TimePoint now);
 
+  // Returns the median latency of a short request, or zero.
+  Duration get_latency() const;
+  // Whether that is so high that the array must be overloaded.
+  bool is_congested() const;
   // Whether readers wait for round trips, rather than for the CPU.
   bool is_latency_high() const;
   // Returns the bytes that take as long to transfer as a short read takes. Zero

@@ -16,7 +16,7 @@ constexpr uint64_t kRegionSize = 8 * kMiB;
 constexpr uint32_t kMinRegionMissCount = 5;
 // Bounds the search of a fragmented region.
 constexpr int kMaxRegionSliceCount = 32;
-constexpr size_t kMaxQueueLength = 128;
+constexpr size_t kMaxQueueLength = 512;
 // The requests in flight take about this long at most.
 constexpr double kMaxBacklogSeconds = 0.25;
 
@@ -58,9 +58,12 @@ void Prefetcher::record_miss(const proto::QueryResult& file,
   for (Request& request : requests) add_request(std::move(request));
 }
 
-void Prefetcher::add_extent(const proto::Extent& extent) {
-  if (!extents_.has_block(extent, 0))
-    add_request({extent, 0, extent.data_length(), /*is_chunk=*/false});
+bool Prefetcher::add_slice(const proto::Slice& slice) {
+  const proto::Extent& extent = slice.extent();
+  const uint64_t start = round_down(slice.extent_offset(), kChecksumBlockSize);
+  const uint64_t end = get_block_end(extent, slice.extent_offset() + slice.length());
+  return !extents_.has_block(extent, start) &&
+         add_request({extent, start, end - start, /*is_chunk=*/false});
 }
 
 std::vector<Prefetcher::Request> Prefetcher::list_missing_chunks(
@@ -93,11 +96,11 @@ std::vector<Prefetcher::Request> Prefetcher::list_missing_chunks(
   return requests;
 }
 
-void Prefetcher::add_request(Request request) {
+bool Prefetcher::add_request(Request request) {
   if (queue_.size() >= kMaxQueueLength ||
       !pending_keys_.emplace(get_extent_key(request.extent), request.start)
            .second) {
-    return;
+    return false;
   }
   // Short requests are needed sooner, and delay no chunk noticeably.
   const auto position = request.is_chunk
@@ -105,6 +108,7 @@ void Prefetcher::add_request(Request request) {
                             : std::ranges::find_if(queue_, &Request::is_chunk);
   queue_.insert(position, std::move(request));
   start_requests();
+  return true;
 }
 
 void Prefetcher::start_requests() {
@@ -112,9 +116,9 @@ void Prefetcher::start_requests() {
       std::min(memory_.get_limit() / 4,
                static_cast<uint64_t>(extents_.get_estimator().get_rate() *
                                      kMaxBacklogSeconds));
-  while (!queue_.empty() && (in_flight_size_ == 0 || in_flight_size_ < limit)) {
+  while (!queue_.empty() && (in_flight_weight_ == 0 || in_flight_weight_ < limit)) {
     const uint64_t size = queue_.front().size;
-    in_flight_size_ += size;
+    in_flight_weight_ += queue_.front().get_weight();
     MemoryBudget::Charge charge(memory_, TransferPool::is_pooled(size)
                                              ? TransferPool::kSlotSize
                                              : size);
@@ -127,20 +131,21 @@ Task<void> Prefetcher::run_request(Request request,
                                    MemoryBudget::Charge /*charge*/) {
   const ChunkCache::Key key(get_extent_key(request.extent), request.start);
   const Result<Operation> operation = membership_.begin_operation();
-  if (!operation.has_error() && !chunks_.has_chunk(key)) {
+  const bool is_cached = request.is_chunk ? chunks_.has_chunk(key) : extents_.has_block(request.extent, request.start);
+  if (!operation.has_error() && !is_cached) {
     COUNT_EVENT("client.prefetch");
     Task<Result<Buffer>> load =
         request.is_chunk
             ? extents_.load_chunk(operation.get_value(), request.extent,
                                   request.start)
             : extents_.load_blocks(operation.get_value(), request.extent,
-                                   request.start, request.size);
+                                   request.start, request.start + request.size);
     const Result<Buffer> data = co_await load;
     // Without a count, the next candidate would replace the chunk.
     if (request.is_chunk && !data.has_error()) chunks_.count_read(key);
   }
   pending_keys_.erase(key);
-  in_flight_size_ -= request.size;
+  in_flight_weight_ -= request.get_weight();
   start_requests();
 }
 

@@ -29,8 +29,9 @@ class Prefetcher {
   void record_miss(const proto::QueryResult& file, const proto::Slice& piece,
                    bool is_cached_externally);
 
-  // Loads all blocks of a short `extent`.
-  void add_extent(const proto::Extent& extent);
+  // Loads the blocks of a short `slice`. Returns false if they are cached or
+  // requested, or if the queue is full.
+  bool add_slice(const proto::Slice& slice);
 
  private:
   struct Request {
@@ -38,13 +39,17 @@ class Prefetcher {
     uint64_t start = 0;
     uint64_t size = 0;
     bool is_chunk = false;
+
+    // A short request counts for more than its bytes, because it can take a
+    // disk as long as a chunk does.
+    uint64_t get_weight() const { return std::max(size, 512 * kKiB); }
   };
 
   // Returns the chunks of [start, end) of `map` that are neither cached nor
   // requested.
   std::vector<Request> list_missing_chunks(const proto::ExtentMap& map,
                                            uint64_t start, uint64_t end) const;
-  void add_request(Request request);
+  bool add_request(Request request);
   void start_requests();
   Task<void> run_request(Request request, MemoryBudget::Charge charge);
 
@@ -56,7 +61,7 @@ class Prefetcher {
   std::deque<Request> queue_;
   // The requests that are queued or in flight.
   absl::flat_hash_set<ChunkCache::Key> pending_keys_;
-  uint64_t in_flight_size_ = 0;
+  uint64_t in_flight_weight_ = 0;
 };
 
 }  // namespace arenafs
