@@ -51,16 +51,16 @@ ClientComponents::ClientComponents(Runtime& process_runtime,
                      [this](InodeId inode_id) {
                        session.get_page_leases().recall_lease(inode_id);
                      }},
-      reader_context{runtime,
-                     membership,
-                     metadata,
-                     session,
-                     extents,
-                     readahead_budget,
-                     LruCache<const FileReader*, SharedQueryResult>(
-                         config.mount.memory_limit / 32),
-                     Prefetcher(runtime, membership, extents, chunks,
-                                readahead_budget.memory)},
+      reader_context{
+          runtime,
+          membership,
+          metadata,
+          session,
+          extents,
+          readahead_budget,
+          MapPageCache(runtime, session, config.mount.memory_limit / 32),
+          Prefetcher(runtime, membership, extents, chunks,
+                     readahead_budget.memory)},
       inodes(writer_context, session),
       unlock_completed(runtime) {
   const auto record_usage = [this] {

@@ -202,7 +202,10 @@ class SmallFileReadTest : public ColdReadTest {
     while (files.size() < 32)
       files.push_back(run_.create_file(writer_, 48 * kKiB, directory_id));
     simulation_.advance_clock(30s);
-    EXPECT_FALSE(simulation_.run_task(reader_.process, reader_.client.list_directory(directory_id, 0)).has_error());
+    EXPECT_FALSE(simulation_
+                     .run_task(reader_.process,
+                               reader_.client.list_directory(directory_id, 0))
+                     .has_error());
     for (const File& file : files) EXPECT_FALSE(read(file, {}).has_error());
     reset_counts();
     return files;
@@ -223,9 +226,41 @@ TEST_F(SmallFileReadTest, PrefetchingStopsIfItsFilesAreNotRead) {
   for (int index = 0; index < 10; ++index) {
     EXPECT_FALSE(read(create_listed_files()[0], {{0, kTileSize}}).has_error());
     simulation_.advance_clock(1s);
-    if (index == 0) EXPECT_EQ(get_request_count(), 32U);
+    if (index == 0) {
+      EXPECT_EQ(get_request_count(), 32U);
+    }
   }
   EXPECT_EQ(get_request_count(), 1U);
+}
+
+// Its files have more slices than come with an inode.
+class ShortExtentReadTest : public ColdReadTest {
+ protected:
+  ShortExtentReadTest() : ColdReadTest({.arena_size = kMiB}) {}
+
+  const File file_ = create_file(80 * kMiB);
+};
+
+TEST_F(ShortExtentReadTest, HandlesShareTheExtentMap) {
+  simulation_.advance_clock(30s);
+  EXPECT_FALSE(read(file_, {{78 * kMiB, 1}}).has_error());
+  const uint64_t query_count = get_counter("client.query");
+  EXPECT_FALSE(read(file_, {{79 * kMiB, 1}, {70 * kMiB, 1}}).has_error());
+  EXPECT_EQ(get_counter("client.query"), query_count);
+}
+
+TEST_F(ShortExtentReadTest, SharedExtentMapEndsWithItsVersion) {
+  EXPECT_FALSE(read(file_, {{78 * kMiB, 1}}).has_error());
+  File truncated = file_;
+  truncated.size = 78 * kMiB + 10;
+  proto::SetAttributes request;
+  request.set_inode_id(to_integer(file_.inode_id));
+  request.set_size(truncated.size);
+  EXPECT_FALSE(simulation_
+                   .run_task(writer_.process,
+                             writer_.client.set_attributes(request, nullptr))
+                   .has_error());
+  EXPECT_FALSE(read(truncated, {{78 * kMiB, kTileSize}}).has_error());
 }
 
 class LowLatencyReadTest : public ColdReadTest {

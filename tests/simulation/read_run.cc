@@ -22,7 +22,7 @@ ReadRun::ReadRun(Options options)
       cluster_({.simulation = {.seed = get_test_seeds(1).front()},
                 .block_server_count = options.server_count,
                 .client_count = 0,
-                .arena_size = 64 * kMiB,
+                .arena_size = options.arena_size,
                 .arenas_per_lun = 256,
                 .direct_io = true,
                 .fence = options.fence,

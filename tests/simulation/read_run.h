@@ -16,6 +16,8 @@ class ReadRun {
     Duration min_latency = 2ms;
     Duration max_latency = 10ms;
     uint64_t memory_limit = 512 * kMiB;
+    // Also bounds the length of an extent.
+    uint64_t arena_size = 64 * kMiB;
     FenceMethod fence = FenceMethod::kNone;
   };
   struct Mount {

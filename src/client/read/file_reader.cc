@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/counter.h"
-#include "protocol/limits.h"
 
 namespace arenafs {
 namespace {
@@ -22,11 +21,18 @@ int get_max_attempt_count(const Error& error) {
   return error.code == ErrorCode::kChecksumMismatch ? 4 : 2;
 }
 
-bool covers(const proto::QueryResult& mapping, uint64_t start, uint64_t end) {
-  const uint64_t size = mapping.attributes().size();
-  return start >= size ||
-         (mapping.extent_map().start_offset() <= start &&
-          std::min(end, size) <= mapping.extent_map().end_offset());
+// Returns where to start the page for a read at `offset`, which `mapping` does
+// not cover. The first page is shared, so it is preferred if the density of
+// `mapping` suggests that it reaches that far.
+uint64_t choose_page_offset(const proto::QueryResult& mapping,
+                            uint64_t offset) {
+  constexpr uint64_t kFirstPageSliceCount = 512;
+  const proto::ExtentMap& map = mapping.extent_map();
+  const bool is_near =
+      map.start_offset() == 0 && map.slices_size() > 0 &&
+      static_cast<uint64_t>(map.slices_size()) < kFirstPageSliceCount &&
+      offset / kFirstPageSliceCount < map.end_offset() / map.slices_size();
+  return is_near ? 0 : offset;
 }
 
 // Appends the part of `source`, which starts at `position`, in [start, end).
@@ -102,7 +108,7 @@ Task<Result<uint64_t>> FileReader::seek(Operation operation, uint64_t start,
   uint64_t offset = start;
   int restart_count = 0;
   while (true) {
-    if (!mapping || !covers(*mapping, offset, offset + 1)) {
+    if (!mapping || !covers_range(*mapping, offset, offset + 1)) {
       CO_ASSIGN_OR_RETURN(const SharedQueryResult page,
                           co_await get_mapping(operation, offset, offset + 1,
                                                /*bypass_cache=*/false));
@@ -136,24 +142,36 @@ Task<Result<SharedQueryResult>> FileReader::get_mapping(Operation operation,
                                                         uint64_t offset,
                                                         uint64_t end,
                                                         bool bypass_cache) {
-  proto::Query query = make_inode_query(inode_id_);
+  MapPageCache& pages = context_.map_pages;
   if (!bypass_cache) {
-    CO_ASSIGN_OR_RETURN(SharedQueryResult inode,
+    const proto::Query query = make_inode_query(inode_id_);
+    CO_ASSIGN_OR_RETURN(const SharedQueryResult inode,
                         co_await context_.session.read(operation, query));
-    if (covers(*inode, offset, end)) co_return std::move(inode);
-    const SharedQueryResult* page = context_.map_pages.find(this);
-    if (page != nullptr && covers(**page, offset, end) &&
-        (*page)->attributes().data_version() ==
-            inode->attributes().data_version()) {
-      co_return *page;
+    SharedQueryResult page =
+        pages.find_page(operation, id_, inode, offset, end);
+    if (page) co_return std::move(page);
+    const uint64_t map_end = inode->extent_map().end_offset();
+    const bool has_first_page =
+        pages.find_page(operation, id_, inode, map_end, map_end + 1) != nullptr;
+    if (offset > 0 && !has_first_page &&
+        choose_page_offset(*inode, offset) == 0) {
+      CO_ASSIGN_OR_RETURN(
+          page, co_await pages.fetch_page(operation, id_, inode_id_, 0));
+      if (covers_range(*page, offset, end)) co_return std::move(page);
     }
   }
-  query.mutable_get_inode()->set_extent_map_offset(
-      std::min(offset, kMaxFileSize - 1));
-  CO_ASSIGN_OR_RETURN(SharedQueryResult page,
-                      co_await context_.session.fetch(operation, query));
-  context_.map_pages.insert(this, page, estimate_heap_size(*page));
-  co_return std::move(page);
+  co_return co_await pages.fetch_page(operation, id_, inode_id_, offset);
+}
+
+void FileReader::prefetch_mapping(Operation operation,
+                                  const proto::QueryResult& mapping,
+                                  uint64_t offset) {
+  const uint64_t map_end = mapping.extent_map().end_offset();
+  if (map_end < mapping.attributes().size() && window_.get_end() == map_end &&
+      offset < map_end && std::exchange(reached_map_end_, map_end) != map_end) {
+    context_.map_pages.prefetch_page(operation, id_, inode_id_,
+                                     choose_page_offset(mapping, offset));
+  }
 }
 
 Task<Result<std::shared_ptr<ReadWindow::Piece>>> FileReader::read_pieces(
@@ -162,6 +180,7 @@ Task<Result<std::shared_ptr<ReadWindow::Piece>>> FileReader::read_pieces(
     const std::function<bool()>& is_interrupted) {
   const ReadWindow::PieceList pieces =
       window_.start_read(operation, mapping, start, end);
+  prefetch_mapping(operation, *mapping, end);
   if (start == 0) {
     context_.small_files.record_first_read(*mapping,
                                            /*is_miss=*/!pieces[0]->result);

@@ -3,14 +3,12 @@
 #include <functional>
 #include <optional>
 
-#include "base/lru_cache.h"
+#include "client/read/map_page_cache.h"
 #include "client/read/read_window.h"
 #include "client/read/small_file_prefetcher.h"
 #include "client/session/session.h"
 
 namespace arenafs {
-
-class FileReader;
 
 // What the readers of one client share.
 struct ReaderContext {
@@ -20,8 +18,7 @@ struct ReaderContext {
   Session& session;
   ExtentReader& extents;
   ReadaheadBudget& readahead_budget;
-  // The last page of the extent map that each reader has fetched by offset.
-  LruCache<const FileReader*, SharedQueryResult> map_pages;
+  MapPageCache map_pages;
   Prefetcher prefetcher;
   SmallFilePrefetcher small_files{session, extents, prefetcher};
 };
@@ -32,10 +29,11 @@ class FileReader {
   FileReader(ReaderContext& context, InodeId inode_id)
       : context_(context),
         inode_id_(inode_id),
+        id_(context.map_pages.add_reader()),
         window_(context.runtime, context.extents, context.prefetcher,
                 context.readahead_budget) {}
   FileReader(const FileReader&) = delete;
-  ~FileReader() { context_.map_pages.erase(this); }
+  ~FileReader() { context_.map_pages.remove_reader(id_); }
 
   // Returns fewer than `length` bytes only at the end of the file. Damage gives
   // kChecksumMismatch or kIoError, and is reported to the store. A long wait
@@ -65,11 +63,18 @@ class FileReader {
       Operation operation, const SharedQueryResult& mapping, uint64_t start,
       uint64_t end, BufferList& buffers,
       const std::function<bool()>& is_interrupted);
+  // Once readahead has reached the end of `mapping`, starts to fetch a page for
+  // the reads from `offset` on.
+  void prefetch_mapping(Operation operation, const proto::QueryResult& mapping,
+                        uint64_t offset);
   void report_damage(const proto::Slice& slice, const Error& error);
 
   ReaderContext& context_;
   InodeId inode_id_;
+  MapPageCache::ReaderId id_;
   ReadWindow window_;
+  // The end of the last map that readahead has reached.
+  uint64_t reached_map_end_ = 0;
   uint64_t max_write_version_ = 0;
 };
 

@@ -69,9 +69,7 @@ uint64_t LatencyEstimator::get_miss_cost() const {
   const auto cost = static_cast<uint64_t>(
       std::min(latency_seconds_, kMaxQueueFactor * base_latency_seconds_) *
       get_rate());
-  return cost < kBulkSize || is_congested()
-             ? 0
-             : std::min(cost, kMaxMissCost);
+  return cost < kBulkSize || is_congested() ? 0 : std::min(cost, kMaxMissCost);
 }
 
 double LatencyEstimator::get_rate() const {

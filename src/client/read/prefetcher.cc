@@ -61,7 +61,8 @@ void Prefetcher::record_miss(const proto::QueryResult& file,
 bool Prefetcher::add_slice(const proto::Slice& slice) {
   const proto::Extent& extent = slice.extent();
   const uint64_t start = round_down(slice.extent_offset(), kChecksumBlockSize);
-  const uint64_t end = get_block_end(extent, slice.extent_offset() + slice.length());
+  const uint64_t end =
+      get_block_end(extent, slice.extent_offset() + slice.length());
   return !extents_.has_block(extent, start) &&
          add_request({extent, start, end - start, /*is_chunk=*/false});
 }
@@ -116,7 +117,8 @@ void Prefetcher::start_requests() {
       std::min(memory_.get_limit() / 4,
                static_cast<uint64_t>(extents_.get_estimator().get_rate() *
                                      kMaxBacklogSeconds));
-  while (!queue_.empty() && (in_flight_weight_ == 0 || in_flight_weight_ < limit)) {
+  while (!queue_.empty() &&
+         (in_flight_weight_ == 0 || in_flight_weight_ < limit)) {
     const uint64_t size = queue_.front().size;
     in_flight_weight_ += queue_.front().get_weight();
     MemoryBudget::Charge charge(memory_, TransferPool::is_pooled(size)
@@ -131,7 +133,9 @@ Task<void> Prefetcher::run_request(Request request,
                                    MemoryBudget::Charge /*charge*/) {
   const ChunkCache::Key key(get_extent_key(request.extent), request.start);
   const Result<Operation> operation = membership_.begin_operation();
-  const bool is_cached = request.is_chunk ? chunks_.has_chunk(key) : extents_.has_block(request.extent, request.start);
+  const bool is_cached =
+      request.is_chunk ? chunks_.has_chunk(key)
+                       : extents_.has_block(request.extent, request.start);
   if (!operation.has_error() && !is_cached) {
     COUNT_EVENT("client.prefetch");
     Task<Result<Buffer>> load =

@@ -81,6 +81,9 @@ class ReadWindow {
   PieceList start_read(Operation operation, const SharedQueryResult& file,
                        uint64_t start, uint64_t end);
 
+  // Returns the end of what has been requested.
+  uint64_t get_end() const { return end_; }
+
   // The caller of later reads of whole blocks keeps their data itself.
   void set_external_cache() { has_external_cache_ = true; }
 
