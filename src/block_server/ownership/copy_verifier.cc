@@ -9,14 +9,19 @@
 namespace arenafs::block {
 namespace {
 
-// Returns whether one inverted bit of `table` yields the root checksum.
-bool has_one_flipped_bit(const proto::Extent& extent, ChecksumTable table) {
-  for (uint64_t& entry : table) {
-    for (uint64_t mask = 1; mask != 0; mask <<= 1) {
-      entry ^= mask;
-      if (find_extent_format(extent, table)) return true;
-      entry ^= mask;
-    }
+// Returns whether inverting at most `max_count` bits of `table`, from
+// `first_bit` on, yields the root checksum.
+bool has_flipped_bits(const proto::Extent& extent, ChecksumTable& table,
+                      int max_count, size_t first_bit = 0) {
+  for (size_t bit = first_bit; bit < 64 * table.size(); ++bit) {
+    const uint64_t mask = uint64_t{1} << bit % 64;
+    table[bit / 64] ^= mask;
+    const bool is_found =
+        find_extent_format(extent, table) ||
+        (max_count > 1 &&
+         has_flipped_bits(extent, table, max_count - 1, bit + 1));
+    table[bit / 64] ^= mask;
+    if (is_found) return true;
   }
   return false;
 }
@@ -61,8 +66,10 @@ Task<Result<void>> CopyVerifier::read_table(proto::Extent extent) {
   const Result<ExtentTable> table =
       parse_checksum_table(extent, contents.get_span());
   if (!table.has_error()) co_return {};
-  const ChecksumTable entries = extract_table(extent, contents.get_span());
-  if (!has_one_flipped_bit(extent, entries)) {
+  ChecksumTable entries = extract_table(extent, contents.get_span());
+  // Either search computes at most 44,000 root checksums.
+  const int max_flip_count = entries.size() == 1 ? 3 : 1;
+  if (!has_flipped_bits(extent, entries, max_flip_count)) {
     CO_ASSIGN_OR_RETURN(const bool is_intact,
                         co_await verify_data(extent, entries));
     if (!is_intact) co_return table.get_error();

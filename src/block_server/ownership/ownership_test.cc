@@ -223,6 +223,8 @@ TEST(OwnershipTest, DamagedTableOfARecentExtentClosesNoLun) {
   EXPECT_TRUE(is_open_after_damage(0, [](uint64_t entry) { return ~entry; }));
   EXPECT_TRUE(
       is_open_after_damage(1, [](uint64_t entry) { return entry ^ 4; }));
+  EXPECT_TRUE(
+      is_open_after_damage(1, [](uint64_t entry) { return entry ^ 0x10101; }));
   // An outdated copy can have these contents.
   EXPECT_FALSE(is_open_after_damage(1, [](uint64_t entry) { return ~entry; }));
   EXPECT_FALSE(is_open_after_damage(0, [](uint64_t) { return uint64_t{0}; }));

@@ -1,0 +1,12 @@
+# N372: a LUN stayed closed after several flipped bits in one short extent
+
+**Found by** the simulation, in one of 10,000 seeds. A change of the read path moved it to seed 28, where a trace showed the cause.
+
+**Cause.** A server that starts checks that the LUN holds the recent extents. It accepted a wrong checksum table if one flipped bit explained it, or if the data was intact.
+The faults had flipped two bits in the table of an extent of 16 bytes, and two in its data.
+
+**Fix.** For a table of one entry, the search covers three bits. That takes at most 44,000 root checksums, of which one matches by chance with a probability of 10^-14.
+
+**Test.** `OwnershipTest.DamagedTableOfARecentExtentClosesNoLun`.
+
+**What remains.** Heavier damage to both parts looks the same as an outdated copy, so the LUN stays closed until the operator decides. The original seed no longer reproduces, so its cause is inferred.
