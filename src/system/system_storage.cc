@@ -3,14 +3,17 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/fs.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <mutex>
 
 #include "base/counter.h"
 #include "system/direct_writer.h"
@@ -23,6 +26,10 @@ namespace {
 
 constexpr uint64_t kMaxDiskCallCount = EventLoop::kMaxThreadCount - 12;
 constexpr uint64_t kMaxCallCountPerFile = 24;
+// Of those, so that no read waits for a thread behind serialized writes.
+constexpr uint64_t kMaxSerializedWriteCount = 8;
+// A write that takes longer is asleep in the kernel, where others do not spin.
+constexpr Duration kWriteMutexTimeout = 50ms;
 constexpr mode_t kFileMode = 0600;
 
 using SystemCall = absl::FunctionRef<int64_t()>;
@@ -44,6 +51,15 @@ Result<void> check_result(int64_t result, std::string_view operation,
 int64_t convert_to_errno(const std::error_code& error) {
   errno = error.value();
   return error ? -1 : 0;
+}
+
+// Whether a buffered write holds the lock of `file`'s inode until it ends.
+bool has_exclusive_write_lock(const Descriptor& file) {
+  struct statfs file_system {};
+  return fstatfs(file.get(), &file_system) == 0 &&
+         (file_system.f_type == EXT4_SUPER_MAGIC ||
+          file_system.f_type == XFS_SUPER_MAGIC ||
+          file_system.f_type == BTRFS_SUPER_MAGIC);
 }
 
 // Runs the blocking calls of all files.
@@ -90,11 +106,15 @@ class SystemFile : public File {
         descriptor_(std::move(descriptor)),
         is_block_device_(is_block_device),
         is_single_pass_(options.single_pass),
+        serializes_writes_(options.bulk_writes && !options.direct &&
+                           !is_block_device &&
+                           has_exclusive_write_lock(descriptor_)),
         mapping_(options.bulk_writes
                      ? FileMapping::map_if_in_memory(descriptor_)
                      : nullptr),
         reserve_(std::move(reserve)),
         calls_(executor.get_scheduler(), kMaxCallCountPerFile),
+        serialized_writes_(executor.get_scheduler(), kMaxSerializedWriteCount),
         sync_mutex_(executor.get_scheduler(), 1) {}
 
   Task<Result<void>> read(uint64_t offset,
@@ -135,7 +155,16 @@ class SystemFile : public File {
   }
 
   Task<Result<void>> write(uint64_t offset, ByteSpan source) override {
-    const auto call = [&] { return write_some(offset, source); };
+    std::optional<Semaphore::Permit> permit;
+    if (serializes_writes_) permit.emplace(co_await serialized_writes_.acquire());
+    const auto call = [&] {
+      std::unique_lock lock(write_mutex_, std::defer_lock);
+      if (serializes_writes_) {
+        // ThreadSanitizer does not know the variant with a steady clock.
+        std::ignore = lock.try_lock_until(std::chrono::system_clock::now() + kWriteMutexTimeout);
+      }
+      return write_some(offset, source);
+    };
     while (!source.empty()) {
       CO_ASSIGN_OR_RETURN(const uint64_t size,
                           co_await run_call("write", call));
@@ -297,11 +326,16 @@ class SystemFile : public File {
   const Descriptor descriptor_;
   const bool is_block_device_;
   const bool is_single_pass_;
+  const bool serializes_writes_;
   // Null unless writes go through it.
   const std::unique_ptr<FileMapping> mapping_;
   // Null unless the writes are synchronous, and overwrites allocate.
   const std::unique_ptr<OverwriteReserve> reserve_;
   Semaphore calls_;
+  Semaphore serialized_writes_;
+  // Its waiters sleep, while those of the inode's lock spin. See
+  // journal/write-path.md.
+  std::timed_mutex write_mutex_;
   Semaphore sync_mutex_;
   // The number of fdatasync calls that have started.
   uint64_t sync_count_ = 0;
