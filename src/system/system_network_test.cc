@@ -99,6 +99,40 @@ TEST_F(SystemNetworkTest, TransfersMoreByReferenceThanAPipeHolds) {
   EXPECT_TRUE(runtime_.run(read_to_end(*accepted_)) == expected);
 }
 
+Task<void> write_later(Scheduler& scheduler, Stream& stream, size_t size) {
+  co_await scheduler.sleep_for(1ms);
+  const BufferList buffers(1, Buffer::allocate_zeroed(size));
+  const Result<void> result = co_await stream.write_all(buffers);
+  EXPECT_FALSE(result.has_error());
+}
+
+TEST_F(SystemNetworkTest, BulkReadReturnsFewerBytesThanExpected) {
+  open_streams();
+  const Buffer buffer = Buffer::allocate(kMiB);
+  // The second read finds the socket drained, and the third must not inherit
+  // its low watermark.
+  for (const size_t expected_size : {kMiB, kMiB, size_t{1}}) {
+    runtime_.spawn(write_later(runtime_, *caller_, 100));
+    EXPECT_EQ(
+        runtime_.run(accepted_->read_bulk(buffer.get_span(), expected_size))
+            .get_value(),
+        100);
+  }
+}
+
+Task<void> wait_for_delivery(Scheduler& scheduler, Stream& stream,
+                             size_t size) {
+  while (stream.get_delivered_size() < size) co_await scheduler.sleep_for(1ms);
+}
+
+TEST_F(SystemNetworkTest, DeliveredSizeCountsAcknowledgedBytes) {
+  open_streams();
+  EXPECT_EQ(caller_->get_delivered_size(), 0);
+  runtime_.run(write_later(runtime_, *caller_, 100));
+  runtime_.run(wait_for_delivery(runtime_, *caller_, 100));
+  EXPECT_EQ(caller_->get_delivered_size(), 100);
+}
+
 TEST_F(SystemNetworkTest, EndOfStreamFollowsAShortRead) {
   open_streams();
   runtime_.run(write_and_close(*caller_, {Buffer::copy_from(to_bytes("ab"))}));

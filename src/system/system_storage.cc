@@ -156,12 +156,14 @@ class SystemFile : public File {
 
   Task<Result<void>> write(uint64_t offset, ByteSpan source) override {
     std::optional<Semaphore::Permit> permit;
-    if (serializes_writes_) permit.emplace(co_await serialized_writes_.acquire());
+    if (serializes_writes_)
+      permit.emplace(co_await serialized_writes_.acquire());
     const auto call = [&] {
       std::unique_lock lock(write_mutex_, std::defer_lock);
       if (serializes_writes_) {
         // ThreadSanitizer does not know the variant with a steady clock.
-        std::ignore = lock.try_lock_until(std::chrono::system_clock::now() + kWriteMutexTimeout);
+        std::ignore = lock.try_lock_until(std::chrono::system_clock::now() +
+                                          kWriteMutexTimeout);
       }
       return write_some(offset, source);
     };

@@ -172,8 +172,42 @@ TEST_P(WriteRegressionTest, FlushAfterBlockServerRestartResendsData) {
   EXPECT_EQ(scenario.finish_run(), "");
 }
 
-// The extent's last write starts before the others are acknowledged, so it
-// cannot flush them.
+TEST_P(WriteRegressionTest, LastWriteFlushesTheUnacknowledgedOnes) {
+  options_.arena_size = 4 * kMiB;
+  Scenario scenario(options_);
+  Node& server = *scenario.block_servers[0];
+  scenario.simulation.get_network().limit_bandwidth(server.name, 50 * kMiB);
+  const uint64_t flush_count = get_counter("client.separate_flush");
+  ASSERT_FALSE(scenario.publish(*scenario.clients[0], "frame", 7 * kMiB / 2)
+                   .has_error());
+  EXPECT_EQ(get_counter("client.separate_flush"), flush_count);
+  scenario.simulation.lose_power(server.name);
+  scenario.cluster.start_node(server);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+// The disk completes concurrent writes in any order.
+TEST_P(WriteRegressionTest, WriteThatTheFlushOvertakesIsFlushedAgain) {
+  options_.arena_size = 4 * kMiB;
+  Scenario scenario(options_);
+  Node& server = *scenario.block_servers[0];
+  scenario.simulation.get_disk(server.name).get_options().max_latency = 50ms;
+  const uint64_t flush_count = get_counter("client.separate_flush");
+  for (int index = 0; get_counter("client.separate_flush") == flush_count;
+       ++index) {
+    ASSERT_LT(index, 30);
+    ASSERT_FALSE(
+        scenario
+            .publish(*scenario.clients[0], std::to_string(index), 3 * kMiB / 2)
+            .has_error());
+  }
+  scenario.simulation.lose_power(server.name);
+  scenario.cluster.start_node(server);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+// The extent's last write is small and overtakes the others, so it cannot flush
+// them.
 TEST_P(WriteRegressionTest, ExtentOfOverlappingWritesSurvivesPowerLoss) {
   options_.arena_size = 4 * kMiB;
   Scenario scenario(options_);
