@@ -15,28 +15,41 @@ namespace {
 
 // The holder of an older grant is taken to be idle.
 constexpr int64_t kRecentGrantSeconds = 60;
-// Spreads the grants of one member over servers and LUNs.
+// Before rules_version 7, it spreads the grants of one member.
 constexpr uint64_t kOwnGrantWeight = 4;
 // Similar usage gives equal loads, which are then served in turn.
 constexpr uint64_t kUsageLevelCount = 16;
+// The trash keeps most LUNs nearly full, and the slow ones a little emptier.
+constexpr uint64_t kMaxUsageLevel = 12;
 
 struct Load {
-  uint64_t grant_weight = 0;
+  uint64_t own_grant_count = 0;
+  // Of other members.
+  uint64_t recent_grant_count = 0;
   uint64_t used_blocks = 0;
   uint64_t capacity_blocks = 0;
 
   void operator+=(const Load& other) {
-    grant_weight += other.grant_weight;
+    own_grant_count += other.own_grant_count;
+    recent_grant_count += other.recent_grant_count;
     used_blocks += other.used_blocks;
     capacity_blocks += other.capacity_blocks;
   }
 
   // In fixed point, so that every replica computes the same.
-  uint64_t compute_cost() const {
+  uint64_t compute_cost(uint32_t rules_version) const {
     const uint64_t usage_level = kUsageLevelCount *
                                  std::min(used_blocks, capacity_blocks) /
                                  (capacity_blocks + 1);
-    return ((grant_weight + 1) << 16) / (kUsageLevelCount - usage_level);
+    if (rules_version < 7) {
+      const uint64_t weight =
+          kOwnGrantWeight * own_grant_count + recent_grant_count + 1;
+      return (weight << 16) / (kUsageLevelCount - usage_level);
+    }
+    const uint64_t weight =
+        (own_grant_count + recent_grant_count + 1) * (own_grant_count + 1);
+    return (weight << 16) /
+           (kUsageLevelCount - std::min(usage_level, kMaxUsageLevel));
   }
 };
 
@@ -50,10 +63,10 @@ absl::flat_hash_map<LunId, Load> compute_lun_loads(const Context& context) {
   for (const auto& [address, grant] : context.state.grants.get_rows()) {
     if (grant.revocation_index != 0) continue;
     if (grant.generation == context.sender) {
-      loads[get_lun_id(address)].grant_weight += kOwnGrantWeight;
+      ++loads[get_lun_id(address)].own_grant_count;
     } else if (grant.open_time.seconds >
                context.time.seconds - kRecentGrantSeconds) {
-      ++loads[get_lun_id(address)].grant_weight;
+      ++loads[get_lun_id(address)].recent_grant_count;
     }
   }
   return loads;
@@ -90,14 +103,26 @@ std::optional<GrantableArena> choose_arena(const Context& context,
     if (lun.is_draining && context.rules_version >= 6) continue;
     server_loads[lun.server_name] += lun_loads.at(lun_id);
   }
+  absl::flat_hash_map<LunId, uint64_t> rate_percents;
+  if (context.rules_version >= 7) {
+    for (const proto::LunRate& rate : request.lun_rates())
+      rate_percents[LunId{rate.lun_id()}] =
+          std::clamp(rate.percent(), 1u, 100u);
+  }
   const auto compute_rank = [&](const GrantableArena& arena) {
     const LunRow& lun = state.luns.get_row(arena.lun_id);
     const bool is_preferred = request.has_preferred_lun_id() &&
                               LunId{request.preferred_lun_id()} == arena.lun_id;
-    return std::make_tuple(arena.free_bytes < max_free_bytes / 2, !is_preferred,
-                           server_loads.at(lun.server_name).compute_cost(),
-                           lun_loads.at(arena.lun_id).compute_cost(),
-                           lun.last_grant_epoch);
+    uint64_t server_cost =
+        server_loads.at(lun.server_name).compute_cost(context.rules_version);
+    if (const auto percent = rate_percents.find(arena.lun_id);
+        percent != rate_percents.end()) {
+      server_cost = server_cost * 100 / percent->second;
+    }
+    return std::make_tuple(
+        arena.free_bytes < max_free_bytes / 2, !is_preferred, server_cost,
+        lun_loads.at(arena.lun_id).compute_cost(context.rules_version),
+        lun.last_grant_epoch);
   };
   return std::ranges::min(candidates, {}, compute_rank);
 }

@@ -10,8 +10,9 @@ namespace arenafs::metadata {
 
 // Returns an arena of the least loaded LUN of the least loaded block server, or
 // nothing if none can be granted. The load is the number of recent open grants
-// over the free share of the capacity. A slow server keeps its grants for
-// longer, so it gets fewer; an emptier one gets more, unless it is saturated.
+// over the free share of the capacity and over `request.lun_rates`. So a slow
+// server gets fewer grants, and an emptier one more, unless it is saturated.
+// Each grant of the sender multiplies a server's load, to spread its data.
 std::optional<GrantableArena> choose_arena(const Context& context,
                                            const proto::AcquireGrant& request);
 

@@ -1,16 +1,26 @@
 #include "client/array/allocator.h"
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
 
 #include "base/counter.h"
+#include "protocol/extent_format.h"
 
 namespace arenafs {
 namespace {
 
 // Two grants spread one stream over two LUNs, and hide an acquisition.
 constexpr size_t kMinGrantCount = 2;
+// Without striping, and after kIdleTimeout.
 constexpr size_t kMaxGrantCount = 4;
+constexpr Duration kIdleTimeout = 30s;
+// With more servers than grants, a grant is replaced after this many extents on
+// average. The number is random, so that the replacements do not coincide.
+constexpr uint64_t kExtentsPerGrant = 64;
+// A stripe has up to this fraction of its file offset, so striping adds at most
+// 128 extents to a file.
+constexpr uint64_t kStripeOffsetDivisor = 32;
 // Two extents, so that one is sent while the other is flushed.
 constexpr uint64_t kFullQueueSize = 24 * kMiB;
 // If every grant has such a queue, a server without one of them may be idle.
@@ -20,6 +30,7 @@ constexpr Duration kPrefetchBackoff = 1s;
 // After this wait for space elsewhere, slow LUNs are used. It leaves the leader
 // the time to purge the trash.
 constexpr Duration kSlowLunDelay = 2s;
+constexpr Duration kProlongedShortage = 200ms;
 
 struct FreeRange {
   uint64_t address = 0;
@@ -75,7 +86,10 @@ void Allocator::Reservation::set_unwritten_size(uint64_t size) {
   grant_->unwritten_size += size - std::exchange(unwritten_size_, size);
 }
 
-void Allocator::Reservation::retire_grant() { grant_->is_retired = true; }
+void Allocator::Reservation::retire_grant() {
+  grant_->is_retired = true;
+  allocator_.space_changed_.notify_all();
+}
 
 Allocator::Allocator(Runtime& runtime, Membership& membership,
                      MetadataClient& metadata, ArrayClient& array)
@@ -121,30 +135,49 @@ Task<Result<void>> Allocator::request_space(Operation operation,
 }
 
 bool Allocator::is_congested() const {
-  return std::ranges::none_of(grants_, [this](const auto& grant) {
-    return is_usable(*grant) && !is_queue_full(*grant);
+  // The first stripes of a file wait for their grants.
+  const bool expects_grants =
+      is_striping() && acquisition_count_ > count_usable_grants();
+  return std::ranges::none_of(grants_, [&](const auto& grant) {
+    return is_usable(*grant) && !is_queue_full(*grant) &&
+           (!expects_grants || grant->unwritten_size == 0);
   });
+}
+
+bool Allocator::is_shortage_prolonged() const {
+  return is_in_shortage_ &&
+         runtime_.get_time() - shortage_start_time_ >= kProlongedShortage;
 }
 
 Task<Result<void>> Allocator::wait_for_queue_change(Operation operation) {
   COUNT_EVENT("client.write_queues_full");
-  if (should_prefetch()) start_acquisition(/*is_prefetch=*/true);
+  start_prefetches();
   co_return co_await membership_.wait_for_change(space_changed_, operation);
 }
 
 Task<Result<Allocator::Reservation>> Allocator::reserve(Operation operation,
                                                         uint64_t length) {
   CO_RETURN_IF_ERROR(co_await wait_for_space(operation));
-  std::optional<Reservation> reservation = take_range(length);
-  CHECK(reservation.has_value());
-  if (should_prefetch()) start_acquisition(/*is_prefetch=*/true);
-  co_return std::move(*reservation);
+  co_return take_range(length, length);
+}
+
+uint64_t Allocator::get_stripe_size(uint64_t file_offset) const {
+  if (!is_striping()) return kMaxExtentDataLength;
+  return std::clamp(std::bit_floor(file_offset / kStripeOffsetDivisor),
+                    striping_.stripe_size(), kMaxExtentDataLength);
+}
+
+Allocator::Reservation Allocator::reserve_extent(uint64_t length) {
+  const bool is_stripe = is_striping() && length > kMiB;
+  if (is_stripe) demand_count_ = striping_.grant_count();
+  return take_range(length, is_stripe ? kMiB : length);
 }
 
 void Allocator::retire_grants() {
   for (const auto& grant : grants_) grant->is_retired = true;
   next_prefetch_time_ = runtime_.get_time() + kPrefetchBackoff;
   grant_idle_.notify_all();
+  space_changed_.notify_all();
 }
 
 void Allocator::reset() {
@@ -159,13 +192,40 @@ bool Allocator::is_usable(const Grant& grant) const {
              grant.minimum_useful_length;
 }
 
-bool Allocator::is_server_queue_full(LunId lun_id) const {
+size_t Allocator::count_usable_grants() const {
+  return std::ranges::count_if(
+      grants_, [this](const auto& grant) { return is_usable(*grant); });
+}
+
+bool Allocator::is_striping() const {
+  return striping_.stripe_size() >= kMiB &&
+         striping_.stripe_size() < kMaxExtentDataLength;
+}
+
+size_t Allocator::get_target_count() const {
+  return std::max<size_t>(
+      kMinGrantCount,
+      std::min<uint64_t>(demand_count_, striping_.grant_count()));
+}
+
+uint64_t Allocator::count_unwritten_bytes(LunId lun_id) const {
   uint64_t size = 0;
   for (const auto& grant : grants_) {
     if (grant->unwritten_size > 0 &&
         array_.have_same_server(lun_id, get_lun_id(grant->arena_address))) {
       size += grant->unwritten_size;
     }
+  }
+  return size;
+}
+
+bool Allocator::is_server_queue_full(LunId lun_id) const {
+  const uint64_t size = count_unwritten_bytes(lun_id);
+  // Further stripes wait here, unless the path needs them to be busy.
+  if (is_striping() && size >= 2 * striping_.stripe_size() &&
+      array_.estimate_write_duration(lun_id, size) / 2 >=
+          array_.get_latencies().get_min_write_latency()) {
+    return true;
   }
   return size >= kBusyQueueSize && size >= 2 * array_.get_window_size(lun_id);
 }
@@ -192,24 +252,48 @@ bool Allocator::has_space() const {
                      [this](const auto& grant) { return is_usable(*grant); });
 }
 
-std::optional<Allocator::Reservation> Allocator::take_range(uint64_t length) {
-  const auto compute_rank = [this](const Grant& grant, const FreeRange& range) {
-    return std::tuple(is_queue_full(grant), ~range.length, grant.queued_size);
-  };
-  FreeRange best;
-  auto best_grant = grants_.end();
-  for (auto grant = grants_.begin(); grant != grants_.end(); ++grant) {
-    if (!is_usable(**grant)) continue;
-    const FreeRange range = find_range((*grant)->free_ranges, length);
-    if (best_grant == grants_.end() ||
-        compute_rank(**grant, range) < compute_rank(**best_grant, best)) {
-      best = range;
-      best_grant = grant;
-    }
+// The score grows with each extent that goes elsewhere. So equal servers take
+// turns, and a slow one gets fewer turns.
+double Allocator::compute_score(const Grant& grant, uint64_t length) const {
+  const LunId lun_id = get_lun_id(grant.arena_address);
+  const std::chrono::duration<double> duration = array_.estimate_write_duration(
+      lun_id, std::max(length, kMiB) +
+                  std::max(count_unwritten_bytes(lun_id), grant.queued_size));
+  return static_cast<double>(extent_count_ - grant.last_extent_index + 1) *
+         grant.rate_percent / (duration.count() * duration.count());
+}
+
+Allocator::Reservation Allocator::take_range(uint64_t length,
+                                             uint64_t preferred_length) {
+  std::shared_ptr<Grant> best_grant;
+  FreeRange best_range;
+  std::tuple<bool, uint64_t, double> best_rank;
+  for (const auto& grant : grants_) {
+    if (!is_usable(*grant)) continue;
+    const FreeRange range = find_range(grant->free_ranges, length);
+    const std::tuple rank(!is_queue_full(*grant),
+                          std::min(range.length, preferred_length),
+                          compute_score(*grant, length));
+    if (best_grant && rank <= best_rank) continue;
+    best_grant = grant;
+    best_range = range;
+    best_rank = rank;
   }
-  if (best_grant == grants_.end()) return std::nullopt;
-  std::rotate(best_grant, best_grant + 1, grants_.end());
-  return Reservation(*this, grants_.back(), best.address, best.length);
+  CHECK(best_grant != nullptr);
+  best_grant->last_extent_index = ++extent_count_;
+  ++demand_count_;
+  last_reservation_time_ = runtime_.get_time();
+  // One at a time, so that no extent waits for a replacement.
+  if (--best_grant->remaining_extent_count <= 0 &&
+      striping_.grant_count() > kMaxGrantCount &&
+      striping_.server_count() > striping_.grant_count() &&
+      count_usable_grants() >= get_target_count()) {
+    best_grant->is_retired = true;
+  }
+  Reservation reservation(*this, std::move(best_grant), best_range.address,
+                          best_range.length);
+  start_prefetches();
+  return reservation;
 }
 
 bool Allocator::should_prefetch() const {
@@ -224,14 +308,22 @@ bool Allocator::should_prefetch() const {
                  is_queue_full(*grant) ? kFullQueueSize : grant->queued_size);
     free_bytes += grant->free_ranges.get_total_length();
   }
-  return runtime_.get_time() >= next_prefetch_time_ &&
-         usable_count < kMaxGrantCount &&
-         (usable_count < kMinGrantCount || free_bytes < kPrefetchThreshold ||
-          min_queued_size >= kBusyQueueSize);
+  if (runtime_.get_time() < next_prefetch_time_) return false;
+  if (acquisition_count_ > 0 && striping_.grant_count() <= kMinGrantCount)
+    return false;
+  return usable_count + acquisition_count_ < get_target_count() ||
+         (acquisition_count_ == 0 && usable_count < kMaxGrantCount &&
+          (free_bytes < kPrefetchThreshold ||
+           min_queued_size >= kBusyQueueSize));
+}
+
+void Allocator::start_prefetches() {
+  while (should_prefetch()) start_acquisition(/*is_prefetch=*/true);
 }
 
 void Allocator::start_acquisition(bool is_prefetch) {
-  if (std::exchange(is_acquiring_, true)) return;
+  if (!is_prefetch && acquisition_count_ > 0) return;
+  ++acquisition_count_;
   if (!is_prefetch && !std::exchange(is_in_shortage_, true)) {
     ++shortage_count_;
     shortage_start_time_ = runtime_.get_time();
@@ -248,6 +340,7 @@ Task<void> Allocator::acquire_grant(Operation operation, bool is_prefetch) {
   for (const LunId lun_id : list_excluded_luns(is_prefetch)) {
     request.add_excluded_lun_ids(to_integer(lun_id));
   }
+  array_.get_latencies().take_rates(*request.mutable_lun_rates());
   const Result<proto::MutationResult> result =
       co_await metadata_.run_mutation(operation, mutation);
   if (!is_prefetch && !result.has_error(ErrorCode::kWouldBlock)) {
@@ -256,7 +349,9 @@ Task<void> Allocator::acquire_grant(Operation operation, bool is_prefetch) {
   if (operation.generation != membership_.get_generation()) {
     // The fence has revoked the grant, if there is one.
   } else if (!result.has_error()) {
+    striping_ = result.get_value().striping();
     add_grant(result.get_value().grant());
+    update_rates();
   } else if (is_prefetch) {
     next_prefetch_time_ = runtime_.get_time() + kPrefetchBackoff;
   } else if (result.has_error(ErrorCode::kNoSpace) &&
@@ -271,7 +366,7 @@ Task<void> Allocator::acquire_grant(Operation operation, bool is_prefetch) {
     }
     std::ignore = co_await membership_.wait_before_retry(operation);
   }
-  is_acquiring_ = false;
+  --acquisition_count_;
   space_changed_.notify_all();
 }
 
@@ -279,6 +374,9 @@ void Allocator::add_grant(const proto::Grant& granted) {
   auto grant = std::make_shared<Grant>();
   grant->arena_address = granted.arena_address();
   grant->epoch = GrantEpoch{granted.epoch()};
+  grant->last_extent_index = extent_count_;
+  grant->remaining_extent_count =
+      static_cast<int64_t>(runtime_.get_random() % (2 * kExtentsPerGrant));
   uint64_t longest_length = 0;
   for (const proto::Range& range : granted.ranges()) {
     grant->free_ranges.insert(range.address(), range.length());
@@ -288,12 +386,35 @@ void Allocator::add_grant(const proto::Grant& granted) {
   // fragmenting files. A grant that starts with short ranges uses them.
   grant->minimum_useful_length =
       std::clamp(longest_length / 16, kBlockSize, kMiB);
+  if (is_striping() && longest_length >= get_footprint(kMiB))
+    grant->minimum_useful_length = get_footprint(kMiB);
   grants_.push_back(std::move(grant));
+  grant_idle_.notify_all();
+}
+
+void Allocator::update_rates() {
+  const auto& rates = striping_.lun_rates();
+  for (const auto& grant : grants_) {
+    const auto rate =
+        std::ranges::find(rates, to_integer(get_lun_id(grant->arena_address)),
+                          &proto::LunRate::lun_id);
+    grant->rate_percent = rate == rates.end() ? 100 : rate->percent();
+  }
+}
+
+void Allocator::retire_idle_grants() {
+  demand_count_ = 0;
+  for (size_t index = kMaxGrantCount; index < grants_.size(); ++index)
+    grants_[index - kMaxGrantCount]->is_retired = true;
 }
 
 Task<void> Allocator::run_releaser() {
   while (true) {
-    co_await grant_idle_.wait();
+    const bool has_extra_grants = count_usable_grants() > kMaxGrantCount;
+    co_await grant_idle_.wait(
+        has_extra_grants ? last_reservation_time_ + kIdleTimeout : kNoDeadline);
+    if (runtime_.get_time() >= last_reservation_time_ + kIdleTimeout)
+      retire_idle_grants();
     std::erase_if(grants_, [this](const std::shared_ptr<Grant>& grant) {
       if (grant->reservation_count > 0 || is_usable(*grant)) return false;
       proto::Mutation mutation;

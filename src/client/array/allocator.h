@@ -12,6 +12,8 @@ namespace arenafs {
 // Allocates space inside this member's grants. A range that may have been
 // written is never allocated again (I2). It requests grants ahead of need and
 // releases each one when it is used up and no reservation refers to it.
+// It spreads the extents over the block servers in proportion to their rates.
+// See journal/striping.md.
 class Allocator {
   struct Grant;
 
@@ -57,7 +59,11 @@ class Allocator {
   // A shortage is a series of acquisitions that ends with a grant or a refusal.
   uint64_t get_shortage_count() const { return shortage_count_; }
   // Whether an acquisition is in progress, and nothing can be reserved.
-  bool is_waiting_for_grant() const { return is_acquiring_ && !has_space(); }
+  bool is_waiting_for_grant() const {
+    return acquisition_count_ > 0 && !has_space();
+  }
+  // Whether the current shortage has lasted longer than an acquisition does.
+  bool is_shortage_prolonged() const;
   // Waits for one attempt to acquire a grant, which need not bring space.
   // kNoSpace if the array was full in a shortage after the first
   // `initial_shortage_count`. An earlier one can have missed a deletion.
@@ -73,9 +79,13 @@ class Allocator {
   // Waits for an event that can end the congestion.
   Task<Result<void>> wait_for_queue_change(Operation operation);
   // Reserves `length` bytes, a multiple of kBlockSize, or else the longest free
-  // range. It prefers the grant with the shortest queue, and otherwise
-  // alternates between grants.
+  // range.
   Task<Result<Reservation>> reserve(Operation operation, uint64_t length);
+  // Returns the data length for an extent at `file_offset` of a large file.
+  uint64_t get_stripe_size(uint64_t file_offset) const;
+  // As reserve(), but a stripe accepts a shorter range on the server whose turn
+  // it is. Requires has_space().
+  Reservation reserve_extent(uint64_t length);
 
   // Releases every grant as soon as its reservations are gone.
   void retire_grants();
@@ -92,22 +102,39 @@ class Allocator {
     // The grant is used up when it has no free range of this length.
     uint64_t minimum_useful_length = 0;
     uint64_t reservation_count = 0;
+    // Until it is replaced by a grant on another server.
+    int64_t remaining_extent_count = 0;
+    // The value of `extent_count_` after its latest reservation.
+    uint64_t last_extent_index = 0;
     // The totals of its reservations.
     uint64_t queued_size = 0;
     uint64_t unwritten_size = 0;
+    // From `striping_`.
+    uint32_t rate_percent = 100;
     bool is_retired = false;
   };
 
   bool is_usable(const Grant& grant) const;
+  size_t count_usable_grants() const;
+  bool is_striping() const;
+  // Returns the number of usable grants that the recent extents call for.
+  size_t get_target_count() const;
+  uint64_t count_unwritten_bytes(LunId lun_id) const;
   // Whether enough bytes wait for the LUN's server to keep its window full.
   bool is_server_queue_full(LunId lun_id) const;
   bool is_queue_full(const Grant& grant) const;
   std::vector<LunId> list_excluded_luns(bool is_prefetch) const;
-  std::optional<Reservation> take_range(uint64_t length);
+  // Returns the grant's claim to the next extent, which has `length`.
+  double compute_score(const Grant& grant, uint64_t length) const;
+  // Prefers the grants with a range of at least `preferred_length`.
+  Reservation take_range(uint64_t length, uint64_t preferred_length);
   bool should_prefetch() const;
+  void start_prefetches();
   void start_acquisition(bool is_prefetch);
   Task<void> acquire_grant(Operation operation, bool is_prefetch);
   void add_grant(const proto::Grant& granted);
+  void update_rates();
+  void retire_idle_grants();
   Task<void> run_releaser();
 
   Runtime& runtime_;
@@ -115,9 +142,14 @@ class Allocator {
   MetadataClient& metadata_;
   ArrayClient& array_;
 
-  // Least recently used first.
   std::vector<std::shared_ptr<Grant>> grants_;
-  bool is_acquiring_ = false;
+  // The leader's advice with the latest grant.
+  proto::Striping striping_;
+  uint64_t extent_count_ = 0;
+  // The grants that the extents since the last idle period could have used.
+  uint64_t demand_count_ = 0;
+  TimePoint last_reservation_time_;
+  size_t acquisition_count_ = 0;
   TimePoint next_prefetch_time_ = TimePoint::min();
   uint64_t shortage_count_ = 0;
   bool is_in_shortage_ = false;

@@ -216,6 +216,10 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
       last_write_time_ = connection.last_reply_time;
       if (!attempt.is_failing()) upload_progress_time_ = last_write_time_;
     }
+    if (!is_for_standby) {
+      latencies_.record_request(lun_id, request.has_write(), transfer_size,
+                                runtime_.get_time() - start_time);
+    }
     record_request(request, transfer_size, runtime_.get_time() - start_time);
   }
   co_return std::move(reply);

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "client/array/lun_latencies.h"
 #include "client/array/path_selector.h"
 #include "client/array/progress_monitor.h"
 #include "client/array/reachability_monitor.h"
@@ -76,6 +77,7 @@ class ArrayClient {
   // Also true for one LUN that is still unknown.
   bool have_same_server(LunId lun_id, LunId other_id) const;
   std::vector<LunId> list_luns() const;
+  LunLatencies& get_latencies() { return latencies_; }
   // Whether the LUN is known to have left the volume.
   bool is_removed(LunId lun_id) const { return removed_luns_.contains(lun_id); }
   // Whether the LUN is suspended, or much slower than another.
@@ -173,6 +175,7 @@ class ArrayClient {
   WriteScheduler writes_{runtime_,
                          std::bind_front(&ArrayClient::leave_slow_server, this),
                          std::bind_front(&ArrayClient::abandon_writes, this)};
+  LunLatencies latencies_;
   bool is_reloading_luns_ = false;
   // Writes have their own, so that no other request queues behind their
   // payloads.

@@ -94,7 +94,8 @@ std::string_view ClientTransfer::find_pending_work() const {
   }
   if (!client_.session.changing_sequences_.empty())
     return "a change of another mount is being applied";
-  if (!client_.allocator.grants_.empty() || client_.allocator.is_acquiring_)
+  if (!client_.allocator.grants_.empty() ||
+      client_.allocator.acquisition_count_ > 0)
     return "a grant is in use";
   if (!client_.metadata.pending_sequences_.empty() ||
       !client_.metadata.close_reports_.empty() ||

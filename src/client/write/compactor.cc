@@ -53,6 +53,18 @@ proto::Commit pair_slices(const proto::Commit& uploaded,
   return commit;
 }
 
+// Whether the commit has written a file of `size` as one extent, or as stripes.
+// Such a file has nothing to compact.
+bool is_whole_file(const proto::Commit& commit, uint64_t size) {
+  uint64_t offset = 0;
+  for (const proto::Slice& slice : commit.slices()) {
+    if (slice.file_offset() != offset) return false;
+    offset += slice.length();
+    if (offset < size && slice.length() < kMiB) return false;
+  }
+  return offset == size;
+}
+
 }  // namespace
 
 struct Compactor::Rewrite {
@@ -96,11 +108,7 @@ void Compactor::record_mutation(InodeId inode_id,
       result.skipped_slice_indexes().empty()) {
     return;
   }
-  // A file that is one whole extent has nothing to compact.
-  if (commit.slices_size() == 1 &&
-      commit.slices(0).length() == result.attributes().size()) {
-    return;
-  }
+  if (is_whole_file(commit, result.attributes().size())) return;
   for (const proto::Slice& slice : commit.slices()) {
     if (slice.has_extent()) {
       record_change(inode_id, slice.file_offset(), slice.length());

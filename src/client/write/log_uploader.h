@@ -9,8 +9,11 @@
 
 namespace arenafs {
 
-// Cuts a write log into extents and uploads them while the log grows. After a
-// failed upload it starts again from that extent, in new space.
+// Cuts a write log into extents and uploads them while the log grows. The data
+// of a failed extent is sent again, into new space.
+//
+// Consecutive extents form a commit group, which ends at the end of a write:
+// at a seal, or after up to kMaxExtentDataLength.
 class LogUploader {
  public:
   // `changed` is notified on progress, and must be notified after every append
@@ -23,7 +26,7 @@ class LogUploader {
   // extent has been popped, or with kFenced.
   Task<Result<void>> run(Operation operation);
 
-  // Ends an extent as soon as the log's current contents are sent.
+  // Ends a commit group as soon as the log's current contents are sent.
   void request_seal();
   // Returns the position up to which the log becomes durable without a further
   // seal.
@@ -32,7 +35,7 @@ class LogUploader {
   // Makes run() return without reading the log again.
   void cancel();
 
-  // Adds the durable extents at the start of the log to `commit`, and returns
+  // Adds the durable groups at the start of the log to `commit`, and returns
   // the position after them. Their grants stay open until pop_extents().
   uint64_t add_durable_extents(proto::Commit& commit) const;
   // Forgets the extents before `position`.
@@ -41,17 +44,33 @@ class LogUploader {
  private:
   struct Upload {
     uint64_t position;
+    // Of an open extent, where it will be full.
+    uint64_t end;
+    // Null in `postponed_uploads_` if the range must be sent again.
     std::shared_ptr<ExtentUpload> extent;
+    // The value of `rewind_count_` at its start.
+    uint64_t rewind_count;
+    bool ends_group = false;
     // Of its latest write.
     TimePoint send_time{};
+
+    bool has_failed() const {
+      return extent->get_outcome() && extent->get_outcome()->has_error();
+    }
   };
 
-  // Returns the first position that is in no sealed extent.
-  uint64_t get_open_position() const;
-  // Returns whether data before `seal_position_` is in no sealed extent.
-  bool is_sealing() const;
-  // Drops the first failed upload and all later ones. Returns whether any.
+  // Returns the position that no extent may cross, if the log has reached one.
+  std::optional<uint64_t> find_boundary() const;
+  // Requires that `position_` is that position, and that no extent is open.
+  void pass_boundary();
+  // Ends the commit group with the last of `uploads_`, if there is one.
+  void end_group();
+  // Returns to the first failed upload, and postpones the later ones. Returns
+  // whether it has found a failure of the current attempt.
   bool rewind();
+  // Their reservations can hold the last free space.
+  void cancel_postponed_uploads();
+  Task<Result<void>> wait_for_space(Operation operation);
   Task<Result<void>> start_extent(Operation operation);
   Task<void> send_data();
 
@@ -65,7 +84,14 @@ class LogUploader {
   // The first byte that has not been sent.
   uint64_t position_;
   uint64_t seal_position_ = 0;
+  // The start of the commit group that takes the next extent.
+  uint64_t group_position_;
+  // The extents before `position_`.
   std::deque<Upload> uploads_;
+  // Sealed extents from before a rewind. They cover the log from `position_` to
+  // the end of the last one.
+  std::deque<Upload> postponed_uploads_;
+  uint64_t rewind_count_ = 0;
   // The last of `uploads_`, while it takes more data.
   std::shared_ptr<ExtentUpload> open_extent_;
   WriteAttempt attempt_;

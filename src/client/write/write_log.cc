@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kMinChunkSize = 16 * kKiB;
 constexpr uint64_t kMaxChunkSize = kMiB;
 constexpr uint64_t kMinAdoptedSize = 64 * kKiB;
+constexpr uint64_t kWriteEndResolution = 64 * kKiB;
 
 }  // namespace
 
@@ -23,6 +24,21 @@ uint64_t WriteLog::get_memory_after(uint64_t position) const {
       size += chunk.storage.get_storage_size();
   }
   return size;
+}
+
+uint64_t WriteLog::get_file_offset(uint64_t position) const {
+  CHECK(position >= start_ && position < end_);
+  const Segment& segment = *std::prev(
+      std::ranges::upper_bound(segments_, position, {}, &Segment::position));
+  return segment.file_offset + position - segment.position;
+}
+
+uint64_t WriteLog::find_write_end(uint64_t first, uint64_t last) const {
+  CHECK(last <= end_ && !empty());
+  const auto next = std::ranges::upper_bound(write_ends_, last);
+  return next != write_ends_.begin() && *std::prev(next) >= first
+             ? *std::prev(next)
+             : *next;
 }
 
 uint64_t WriteLog::get_first_file_offset() const {
@@ -90,6 +106,11 @@ void WriteLog::append(uint64_t file_offset, uint64_t length) {
     segments_.push_back({end_, length, file_offset});
   }
   end_ += length;
+  if (!write_ends_.empty() &&
+      round_up(write_ends_.back(), kWriteEndResolution) >= end_) {
+    write_ends_.pop_back();
+  }
+  write_ends_.push_back(end_);
 }
 
 BufferList WriteLog::get_data(uint64_t position, uint64_t length) const {
@@ -154,6 +175,8 @@ void WriteLog::trim(uint64_t position) {
                segment.file_offset + length};
     if (segment.length == 0) segments_.pop_front();
   }
+  while (!write_ends_.empty() && write_ends_.front() <= position)
+    write_ends_.pop_front();
   if (empty() && !is_append_prepared_) {
     chunks_.clear();
     capacity_end_ = end_;

@@ -31,6 +31,13 @@ class WriteLog {
   // Returns at least the memory that would remain after trim(position).
   uint64_t get_memory_after(uint64_t position) const;
 
+  // Returns the file offset of the byte at `position`.
+  uint64_t get_file_offset(uint64_t position) const;
+  // Returns the last end of a write in [first, last], or else the first after
+  // it. Of the writes that end within 64 KiB, only the last is known. Requires
+  // last <= get_end() and !empty().
+  uint64_t find_write_end(uint64_t first, uint64_t last) const;
+
   // Returns the lowest file offset of the writes. Requires !empty().
   uint64_t get_first_file_offset() const;
   RangeSet get_file_ranges() const;
@@ -77,6 +84,7 @@ class WriteLog {
   bool is_append_prepared_ = false;
   std::deque<Chunk> chunks_;
   std::deque<Segment> segments_;
+  std::deque<uint64_t> write_ends_;
 };
 
 }  // namespace arenafs

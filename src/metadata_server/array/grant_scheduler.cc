@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "metadata/state.h"
+#include "metadata/striping.h"
 
 namespace arenafs::metadata_server {
 namespace {
@@ -141,12 +142,27 @@ void GrantScheduler::renew_avoidances(const metadata::LunSet& excluded_luns) {
   }
 }
 
+void GrantScheduler::exchange_rates(proto::AcquireGrant& request) {
+  rates_.record_rates(request.lun_rates(), scheduler_.get_time());
+  *request.mutable_lun_rates() = rates_.list_rates(scheduler_.get_time());
+}
+
+void GrantScheduler::add_striping(proto::MutationResult& result,
+                                  uint64_t state_size_limit) const {
+  proto::Striping& striping = *result.mutable_striping() =
+      metadata::compute_striping(*state_.get_state(), state_size_limit);
+  *striping.mutable_lun_rates() = rates_.list_rates(scheduler_.get_time());
+}
+
 std::vector<metadata::LunSet> GrantScheduler::list_avoided_luns() const {
   std::vector<metadata::LunSet> sets;
   for (const Avoidance& avoidance : avoidances_) {
     if (scheduler_.get_time() < avoidance.expiry)
       sets.push_back(avoidance.luns);
   }
+  const metadata::LunSet slow_luns =
+      rates_.find_slow_luns(scheduler_.get_time());
+  if (slow_luns.any()) sets.push_back(slow_luns);
   return sets;
 }
 

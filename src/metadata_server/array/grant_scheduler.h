@@ -6,6 +6,7 @@
 
 #include "metadata/space.h"
 #include "metadata/state_machine.h"
+#include "metadata_server/array/lun_rate_table.h"
 #include "metadata_server/coherence/session_table.h"
 #include "metadata_server/reclaim_tracker.h"
 
@@ -60,8 +61,14 @@ class GrantScheduler {
 
   // Must receive the excluded LUNs of each AcquireGrant.
   void renew_avoidances(const metadata::LunSet& excluded_luns);
+  // Must receive each AcquireGrant before its proposal. Records the sender's
+  // `lun_rates`, and replaces them by the averages.
+  void exchange_rates(proto::AcquireGrant& request);
+  // Adds the advice for the receiver of a grant.
+  void add_striping(proto::MutationResult& result,
+                    uint64_t state_size_limit) const;
   // Returns each set of LUNs without which a writer has waited for space, and
-  // that writers still avoid.
+  // that writers still avoid, and the set of the slow LUNs.
   std::vector<metadata::LunSet> list_avoided_luns() const;
 
   // Whether no usable LUN has an unused byte. The trash may hold some.
@@ -117,6 +124,7 @@ class GrantScheduler {
   absl::flat_hash_map<Generation, Shortage> shortages_;
   absl::flat_hash_map<LunId, HostReport> host_reports_;
   std::vector<Avoidance> avoidances_;
+  LunRateTable rates_;
   uint64_t free_space_index_ = 0;
   TimePoint next_recall_time_ = TimePoint::min();
   // The applied index at the previous recall.

@@ -250,10 +250,12 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
   const TimePoint deadline = term.runtime.get_time() + kMaxServerWait;
   // execute_mutation() consumes `request`.
   std::vector<uint32_t> excluded_lun_ids;
-  if (request.has_acquire_grant()) {
+  const bool is_grant_request = request.has_acquire_grant();
+  if (is_grant_request) {
     const auto& lun_ids = request.acquire_grant().excluded_lun_ids();
     excluded_lun_ids.assign(lun_ids.begin(), lun_ids.end());
     term.space.renew_avoidances(metadata::make_lun_set(lun_ids));
+    term.space.exchange_rates(*request.mutable_acquire_grant());
     co_await term.space.wait_for_turn(generation);
   }
   const bool needs_space =
@@ -267,6 +269,11 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
     co_await resolve_grant_refusal(term, generation,
                                    metadata::make_lun_set(excluded_lun_ids),
                                    applied, deadline);
+  }
+  if (is_grant_request && !applied.result.has_error() && term.is_active()) {
+    term.space.add_striping(
+        *applied.result.get_value().mutable_mutation_result(),
+        term.replica.compute_state_size_limit());
   }
   if (!entering_ids.empty() && !applied.result.has_error())
     co_await renew_allowances(term, std::move(entering_ids));

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "metadata/space.h"
+#include "protocol/mutation.pb.h"
+
+namespace arenafs::metadata_server {
+
+using LunRates = google::protobuf::RepeatedPtrField<proto::LunRate>;
+
+// Averages the relative rates that members report. A LUN without recent
+// reports returns to 100 percent.
+class LunRateTable {
+ public:
+  void record_rates(const LunRates& rates, TimePoint now);
+  // Returns the averages that are below 100 percent.
+  LunRates list_rates(TimePoint now) const;
+  // Returns the LUNs that take much less data than the others.
+  metadata::LunSet find_slow_luns(TimePoint now) const;
+
+ private:
+  struct Average {
+    // The logarithm of the ratio to the median server's rate.
+    double log_ratio = 0;
+    TimePoint update_time;
+
+    double get_log_ratio(TimePoint now) const;
+  };
+
+  std::map<LunId, Average> averages_;
+};
+
+}  // namespace arenafs::metadata_server
