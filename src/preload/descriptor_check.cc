@@ -62,9 +62,14 @@ std::optional<CheckedDescriptor> check_descriptor(int descriptor) {
 }
 
 void expect_mount_descriptor(int descriptor) {
-  FailureHistory& history = get_failure_history(descriptor);
-  history.failure_count.store(0, std::memory_order_relaxed);
-  history.skip_count.store(0, std::memory_order_relaxed);
+  get_failure_history(descriptor)
+      .failure_count.store(0, std::memory_order_relaxed);
+  enable_next_check(descriptor);
+}
+
+void enable_next_check(int descriptor) {
+  get_failure_history(descriptor)
+      .skip_count.store(0, std::memory_order_relaxed);
 }
 
 }  // namespace arenafs::preload

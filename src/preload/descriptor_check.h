@@ -25,5 +25,7 @@ std::optional<CheckedDescriptor> check_descriptor(int descriptor);
 
 // Call it for a new descriptor of a mount, so that no check is skipped.
 void expect_mount_descriptor(int descriptor);
+// Call it for a descriptor that may be new, so that its next check is made.
+void enable_next_check(int descriptor);
 
 }  // namespace arenafs::preload
