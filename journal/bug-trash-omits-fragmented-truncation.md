@@ -11,6 +11,6 @@ leader's scan, the next writer or the file's reclaim takes the remaining steps. 
 
 Copying in steps before the size changes was the other option. A crash would then leave an entry for a truncation that never happened.
 
-**Tests.** `TrashedTruncationTest`, with a reload of the state, a reclaim, a pending hole and a purge between the steps.
+**Tests.** `fragmented_truncation_is_not_kept`, and `TrashedTruncationTest`, with a reload of the state, a reclaim, a pending hole and a purge between the steps.
 
 **Cost.** A table in snapshot format 10. A step inserts up to 32,768 slices besides erasing them.

@@ -28,8 +28,8 @@ void record_hole(Context& context, InodeId inode_id, uint64_t start,
 // remain.
 bool erase_hidden_slices(Context& context, InodeId inode_id);
 
-// Erases all of them. Precedes a write, which needs it only if the holder of
-// the write lease has abandoned its own hole.
+// Erases all of them. Only a write with a rules_version below 7 finds any. See
+// resume_abandoned_erasure().
 void finish_pending_hole(Context& context, InodeId inode_id);
 
 }  // namespace arenafs::metadata

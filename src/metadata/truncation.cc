@@ -29,6 +29,26 @@ bool erase_truncated_slices(Context& context, InodeId inode_id) {
   return is_complete;
 }
 
+bool erase_unreachable_slices(Context& context, InodeId inode_id) {
+  return erase_hidden_slices(context, inode_id) &&
+         (!has_truncated_slices(context.state.inodes.get_row(inode_id)) ||
+          erase_truncated_slices(context, inode_id));
+}
+
+std::optional<proto::MutationResult> resume_abandoned_erasure(
+    Context& context, InodeId inode_id) {
+  const State& state = context.state;
+  if (context.rules_version < 7 ||
+      (!find_pending_hole(state, inode_id) &&
+       !has_truncated_slices(state.inodes.get_row(inode_id)))) {
+    return std::nullopt;
+  }
+  erase_unreachable_slices(context, inode_id);
+  proto::MutationResult result = make_inode_result(state, inode_id);
+  result.set_is_partial(true);
+  return result;
+}
+
 bool resize_file(Context& context, InodeId inode_id, uint64_t size) {
   if (!erase_hidden_slices(context, inode_id)) return false;
   InodeRow& inode = context.state.inodes.edit_row(inode_id);

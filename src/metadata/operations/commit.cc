@@ -13,6 +13,7 @@
 #include "metadata/operations/operations.h"
 #include "metadata/pending_holes.h"
 #include "metadata/space.h"
+#include "metadata/truncation.h"
 #include "metadata/write_leases.h"
 #include "protocol/extent_format.h"
 #include "protocol/file_mode.h"
@@ -154,6 +155,24 @@ Result<void> change_file(Context& context, const InodeRow* inode,
   return {};
 }
 
+bool changes_contents(const InodeRow& inode, const proto::Commit& request) {
+  return !request.slices().empty() || request.minimum_size() > inode.size;
+}
+
+bool is_lone_hole(const proto::Commit& request) {
+  return request.slices_size() == 1 && !request.slices(0).has_extent();
+}
+
+// Whether `request` continues the file's pending hole.
+bool covers_pending_hole(const State& state, const proto::Commit& request) {
+  if (!is_lone_hole(request)) return false;
+  const proto::Slice& slice = request.slices(0);
+  const std::optional<PendingHole> hole =
+      find_pending_hole(state, InodeId{request.inode_id()});
+  return hole && hole->start >= slice.file_offset() &&
+         hole->end <= slice.file_offset() + slice.length();
+}
+
 // Applies a commit whose only slice is a hole, or the end of that hole.
 MutationOutcome punch_hole(Context& context, const InodeRow* inode,
                            proto::Commit request) {
@@ -207,9 +226,12 @@ MutationOutcome apply_commit(Context& context, const proto::Commit& request) {
     RETURN_IF_ERROR(
         check_lease_held(context, inode_id, LeaseEpoch{request.lease_epoch()}));
     RETURN_IF_ERROR(check_slices(*inode, request));
-    if (request.slices_size() == 1 && !request.slices(0).has_extent()) {
-      return punch_hole(context, inode, request);
+    if (changes_contents(*inode, request) &&
+        !covers_pending_hole(context.state, request)) {
+      if (auto result = resume_abandoned_erasure(context, inode_id))
+        return std::move(*result);
     }
+    if (is_lone_hole(request)) return punch_hole(context, inode, request);
     if (context.rules_version >= 2) {
       if (const auto step = plan_commit_step(context.state, *inode, request))
         return apply_step(context, inode, *step);

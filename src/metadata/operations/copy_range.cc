@@ -10,6 +10,7 @@
 #include "metadata/operations/operations.h"
 #include "metadata/pending_holes.h"
 #include "metadata/quotas.h"
+#include "metadata/truncation.h"
 #include "metadata/write_leases.h"
 #include "protocol/file_mode.h"
 #include "protocol/limits.h"
@@ -180,6 +181,8 @@ MutationOutcome apply_copy_range(Context& context,
 
   uint64_t copied_length = 0;
   if (length > 0) {
+    if (auto result = resume_abandoned_erasure(context, target_id))
+      return std::move(*result);
     ASSIGN_OR_RETURN(copied_length, share_slices(context, request, length));
   }
   proto::MutationResult result = make_inode_result(context.state, target_id);

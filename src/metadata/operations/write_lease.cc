@@ -4,23 +4,11 @@
 #include "metadata/inodes.h"
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
-#include "metadata/pending_holes.h"
 #include "metadata/size_limit.h"
 #include "metadata/truncation.h"
 #include "metadata/write_leases.h"
 
 namespace arenafs::metadata {
-namespace {
-
-// Takes one step of an unfinished hole or truncation. Returns false if more
-// remain.
-bool erase_unreachable_slices(Context& context, InodeId inode_id) {
-  return erase_hidden_slices(context, inode_id) &&
-         (!has_truncated_slices(context.state.inodes.get_row(inode_id)) ||
-          erase_truncated_slices(context, inode_id));
-}
-
-}  // namespace
 
 MutationOutcome apply_acquire_write_lease(
     Context& context, const proto::AcquireWriteLease& request) {

@@ -55,6 +55,17 @@ class TruncationTest : public StateTest {
     ASSERT_TRUE(punch_hole().is_partial());
   }
 
+  void write_in_steps(uint64_t offset, uint64_t length) {
+    const proto::Slice slice =
+        make_slice(offset, length, acquire_grant().arena_address());
+    const auto& rows = get_state().slices.get_rows();
+    do {
+      const size_t slice_count = rows.size();
+      ASSERT_EQ(commit_slices(file, offset + length, {slice}), kSuccess);
+      EXPECT_LE(slice_count, rows.size() + kMaxErasedSliceCount);
+    } while (response.mutation_result().is_partial());
+  }
+
   void expect_complete_hole(uint64_t inode_id) {
     proto::Query query;
     query.mutable_get_inode()->set_inode_id(inode_id);
@@ -126,7 +137,31 @@ TEST_F(TruncationTest, WriteLeaseFollowsTheLastHiddenSlice) {
   EXPECT_EQ(get_attributes(file.inode_id).mapped_bytes(), 2);
 }
 
+TEST_F(TruncationTest, WriteErasesAnAbandonedHoleInSteps) {
+  start_hole();
+  write_in_steps(10, 5);
+  EXPECT_EQ(get_attributes(file.inode_id).mapped_bytes(), 7);
+  EXPECT_THAT(machine.get_state()->pending_holes.get_rows(), IsEmpty());
+}
+
+TEST_F(TruncationTest, WriteDoesNotRevealItsSendersAbandonedTruncation) {
+  file.lease_epoch = resize(1).lease_epoch();
+  write_in_steps(kFileSize, 5);
+  EXPECT_EQ(get_attributes(file.inode_id).mapped_bytes(), 6);
+}
+
+TEST_F(TruncationTest, CopyDoesNotRevealItsSendersAbandonedTruncation) {
+  file.lease_epoch = resize(1).lease_epoch();
+  while (get_result("copy_range {source_id: $ target_id: $ target_offset: $ "
+                    "length: 1 lease_epoch: $}",
+                    file.inode_id, file.inode_id, kFileSize, file.lease_epoch)
+             .is_partial()) {
+  }
+  EXPECT_EQ(get_attributes(file.inode_id).mapped_bytes(), 2);
+}
+
 TEST_F(TruncationTest, AbandonedHoleHidesNoLaterWrite) {
+  rules_version = 6;
   start_hole();
   ASSERT_EQ(commit_slices(file, kFileSize,
                           {make_slice(10, 5, acquire_grant().arena_address())}),
