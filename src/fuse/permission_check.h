@@ -13,4 +13,10 @@ namespace arenafs::fuse {
 Task<std::optional<proto::Attributes>> find_attributes_for_check(
     FileSystem& file_system, InodeId inode_id, pid_t thread_id);
 
+// The same for a LOOKUP of a hot directory, which each path walk through it
+// sends. The name is leased.
+Task<std::optional<proto::Attributes>> find_attributes_for_walk(
+    FileSystem& file_system, const NodeTable::Location& location,
+    pid_t thread_id);
+
 }  // namespace arenafs::fuse

@@ -12,6 +12,7 @@ from system_calls import (ACCESS_ACL_NAME, ACL_GROUP_OBJ, ACL_MASK, ACL_OTHER, A
                           open_descriptor, switch_user)
 
 READ_COUNTER_NAME = "metadata_server.hot_directory_read"
+LOOKUP_COUNTER_NAME = "metadata_server.hot_directory_lookup"
 DENYING_ACL = encode_acl([(ACL_USER_OBJ, 7, -1), (ACL_USER, 5, UNPRIVILEGED_ID),
                           (ACL_GROUP_OBJ, 7, -1), (ACL_MASK, 7, -1), (ACL_OTHER, 5, -1)])
 
@@ -49,6 +50,30 @@ def test_permission_checks_need_no_query(cluster, hot_directories):
         time.sleep(0.02)
     # There are 400 checks. A cache lease can lapse on a busy machine.
     assert cluster.get_counter(READ_COUNTER_NAME) - initial_count < 100
+
+
+def test_walks_need_no_query(cluster, hot_directories):
+    cluster.require_cached_directory_attributes()
+    first, second = hot_directories
+    (first / "kept").write_bytes(b"")
+    initial_count = cluster.get_counter(LOOKUP_COUNTER_NAME)
+    for _ in range(16):
+        add_and_remove_file(second)
+        # The kernel's entry of the directory expires.
+        time.sleep(0.12)
+        os.close(os.open(first / "kept", os.O_RDONLY))
+    # There are 32 such walks. A cache lease can lapse on a busy machine.
+    assert cluster.get_counter(LOOKUP_COUNTER_NAME) - initial_count < 16
+
+
+def test_walk_sees_replaced_directory(hot_directories):
+    first, second = hot_directories
+    second.rename(second.with_name("old"))
+    with expect_errno(errno.ENOENT):
+        add_and_remove_file(first)
+    second.mkdir()
+    (first / "new").write_bytes(b"")
+    assert os.listdir(second) == ["new"]
 
 
 @pytest.mark.parametrize("revoke_access", [

@@ -159,8 +159,10 @@ void lease_result(LeaderTerm& term, const proto::Query& request,
                attributes.link_count() > 0) {
       result.set_is_inode_leased(
           term.coherence.lease_key(generation, digests[index]));
-      if (!result.is_inode_leased() && request.has_get_inode() &&
-          S_ISDIR(attributes.mode())) {
+      if (result.is_inode_leased() || !S_ISDIR(attributes.mode())) continue;
+      if (request.has_lookup()) {
+        COUNT_EVENT("metadata_server.hot_directory_lookup");
+      } else if (request.has_get_inode()) {
         COUNT_EVENT("metadata_server.hot_directory_read");
         result.set_is_entry_leased(term.coherence.lease_key(
             generation, {key.inode_id, kPermissionKeyName}));
