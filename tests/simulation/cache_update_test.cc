@@ -56,6 +56,41 @@ TEST_P(CacheUpdateTest, SerialCreatesNeedNoRecallAndNoQuery) {
   EXPECT_EQ(scenario_.finish_run(), "");
 }
 
+TEST_P(CacheUpdateTest, FillingAndEmptyingANewDirectoryNeedsNoQuery) {
+  activate_cache(first_);
+  const InodeId parent_id{cluster_
+                              .run_task(first_, first_.client->create_node(
+                                                    {.name = "new"}, S_IFDIR))
+                              .get_value()
+                              .inode_id()};
+  const auto is_absent = [&](const EntryName& entry) {
+    return cluster_.run_task(first_, first_.client->look_up(entry))
+        .has_error(ErrorCode::kNotFound);
+  };
+  const std::vector<EntryName> entries = {
+      {parent_id, "a"}, {parent_id, "b"}, {parent_id, "c"}};
+  const uint64_t query_count = get_counter("client.query");
+  for (const EntryName& entry : entries) {
+    EXPECT_TRUE(is_absent(entry));
+    cluster_.run_task(first_, first_.client->create_node(entry, S_IFIFO))
+        .get_value();
+  }
+  for (const EntryName& entry : entries) {
+    cluster_.run_task(first_, first_.client->remove_entry(entry, false))
+        .get_value();
+  }
+  EXPECT_TRUE(
+      cluster_.run_task(first_, first_.client->list_directory(parent_id, {}))
+          .get_value()
+          .empty());
+  EXPECT_EQ(get_counter("client.query"), query_count);
+
+  cluster_.run_task(second_, second_.client->create_node(entries[0], S_IFIFO))
+      .get_value();
+  EXPECT_FALSE(is_absent(entries[0]));
+  EXPECT_EQ(scenario_.finish_run(), "");
+}
+
 // The leader leases the inode to the lookup, and then forgets that lease,
 // because the removal has dropped the inode.
 TEST_P(CacheUpdateTest, ResultThatOverlapsAnOwnMutationIsNotCached) {

@@ -20,12 +20,18 @@ struct PendingUpdate {
   Generation generation{};
   uint64_t session_id = 0;
   CacheKeys prefetched_keys;
+  // A prefetched directory with at most this many entries gets its listing.
+  size_t max_listing_size = 0;
 };
 
 // Removes the update from `mutation`, and stops tracking its dropped keys. Must
 // precede every reply that the sender does not retry.
 PendingUpdate begin_cache_update(LeaderTerm& term, proto::Mutation& mutation);
-// Adds the prefetched keys to a successful response. Requires an active term.
+// Adds the prefetched keys, and the listings of the small directories among
+// them, to `results`. Requires an active term.
+void prefetch_updated_keys(LeaderTerm& term, const PendingUpdate& update,
+                           PrefetchedKeys& results);
+// Adds those to a successful response. Requires an active term.
 void complete_cache_update(LeaderTerm& term, const PendingUpdate& update,
                            Result<proto::MetadataResponse>& response);
 

@@ -101,10 +101,8 @@ class SubtreePrefetcher {
             kMaxSmallDirectorySize + 2) {
       return false;
     }
-    size_t entry_count = 0;
-    for ([[maybe_unused]] const auto& entry : get_entries(*state_, inode_id)) {
-      if (++entry_count > kMaxSmallDirectorySize) break;
-    }
+    const size_t entry_count =
+        count_entries(*state_, inode_id, kMaxSmallDirectorySize + 1);
     return try_charge(entry_count / kScannedEntriesPerCost) &&
            entry_count <= kMaxSmallDirectorySize;
   }
@@ -189,6 +187,15 @@ bool is_live_directory(const proto::Attributes& attributes) {
 }
 
 }  // namespace
+
+size_t count_entries(const metadata::State& state, InodeId directory_id,
+                     size_t limit) {
+  size_t entry_count = 0;
+  for ([[maybe_unused]] const auto& entry : get_entries(state, directory_id)) {
+    if (++entry_count == limit) break;
+  }
+  return entry_count;
+}
 
 void prefetch_directory(LeaderTerm& term, const proto::Query& request,
                         proto::QueryResult& result) {

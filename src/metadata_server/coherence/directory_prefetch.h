@@ -1,10 +1,15 @@
 #pragma once
 
+#include "metadata/state.h"
 #include "protocol/metadata.pb.h"
 
 namespace arenafs::metadata_server {
 
 class LeaderTerm;
+
+// Stops at `limit`, which must be positive.
+size_t count_entries(const metadata::State& state, InodeId directory_id,
+                     size_t limit);
 
 // Adds to `result`, which answers `request`, the lookups of the rest of its
 // path, and speculative results from the last directory that it reads. All are

@@ -116,8 +116,7 @@ struct RequestBatcher::Batch {
     proto::MetadataResponse rest;
     rest.set_group_version(group_version);
     if (term->is_active()) {
-      prefetch_keys(*term, update.generation, update.session_id,
-                    update.prefetched_keys, *rest.mutable_prefetched_keys());
+      prefetch_updated_keys(*term, update, *rest.mutable_prefetched_keys());
     }
     // A parser merges concatenated messages.
     std::string message(result);
