@@ -133,7 +133,7 @@ Task<Result<OpenedFile>> Client::create_file(proto::Create request,
   const std::shared_ptr<OpenInode> inode =
       client.inodes.acquire(InodeId{result.attributes().inode_id()});
   // Another thread may have found the new file and used its lease already.
-  if (mode.is_writable && !inode->writer) {
+  if (mode.is_writable && !client.inodes.has_had_writer(*inode)) {
     client.inodes.get_writer(inode).adopt_lease(result);
   }
   if (client.session.get_id() == session_id) {

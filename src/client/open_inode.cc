@@ -18,6 +18,8 @@ OpenInode::~OpenInode() {
     --table.writer_count_;
     table.writer_end_clocks_[OpenInodeTable::get_slot_index(id)] =
         ++table.writer_clock_;
+    if (!table.pending_create_ids_.empty())
+      table.ended_writers_.emplace_back(table.last_create_id_, id);
   }
   if (is_close_awaited) table.session_.report_closed(id);
 }
@@ -74,7 +76,18 @@ uint64_t OpenInodeTable::begin_create() {
 
 void OpenInodeTable::end_create(uint64_t create_id) {
   pending_create_ids_.erase(create_id);
+  const uint64_t first_id =
+      pending_create_ids_.empty() ? UINT64_MAX : *pending_create_ids_.begin();
+  while (!ended_writers_.empty() && ended_writers_.front().first < first_id)
+    ended_writers_.pop_front();
   create_ended_.notify_all();
+}
+
+bool OpenInodeTable::has_had_writer(const OpenInode& inode) const {
+  return inode.writer ||
+         std::ranges::any_of(ended_writers_, [&](const auto& ended) {
+           return ended.second == inode.id;
+         });
 }
 
 void OpenInodeTable::handle_notice(const proto::Notice& notice) {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <array>
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -115,6 +116,8 @@ class OpenInodeTable : public Session::Delegate {
   // that inode before the reply does, so it waits for the earlier creates.
   uint64_t begin_create();
   void end_create(uint64_t create_id);
+  // Whether the inode of a pending create has a writer, or has had one.
+  bool has_had_writer(const OpenInode& inode) const;
 
   std::vector<uint64_t> list_open_inodes() override;
   bool has_open_inodes() const override { return !inodes_.empty(); }
@@ -160,6 +163,9 @@ class OpenInodeTable : public Session::Delegate {
   uint64_t last_create_id_ = 0;
   uint64_t last_unlisted_create_id_ = 0;
   std::set<uint64_t> pending_create_ids_;
+  // The inodes whose writers have ended since the oldest of those began, each
+  // with the `last_create_id_` of that time.
+  std::deque<std::pair<uint64_t, InodeId>> ended_writers_;
   Condition create_ended_{context_.runtime};
 };
 

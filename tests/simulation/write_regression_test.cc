@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/counter.h"
+#include "metadata/state.h"
 #include "protocol/extent_format.h"
 #include "tests/simulation/scenario.h"
 
@@ -330,6 +331,44 @@ TEST_P(WriteRegressionTest, LeaveFailsIfPendingWritesCannotCommit) {
   writer.process->crash();
   scenario.simulation.get_network().heal();
   scenario.cluster.start_node(writer);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(WriteRegressionTest,
+       AppendFollowsATruncationThatOvertookTheCreateReply) {
+  Scenario scenario(options_);
+  Simulation& simulation = scenario.simulation;
+  Node& creator = *scenario.clients[0];
+  Node& holder = *scenario.clients[1];
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(scenario.look_up(holder, "frame").has_error());
+    simulation.advance_clock(100ms);
+  }
+  // Both replies wait for the recall of the absent name. That of the create
+  // then passes through a batch, so the other overtakes it.
+  holder.process->pause();
+  const auto creation = simulation.start_task(
+      *creator.process, creator.client->create_file({.name = "frame"}));
+  simulation.advance_clock(50ms);
+  const InodeId inode_id = scenario.checkers.log.get_reference_state()
+                               .get_state()
+                               ->globals.last_inode_id;
+  const auto truncation = simulation.start_task(
+      *creator.process,
+      creator.client->set_attributes(inode_id, kBlockSize, nullptr));
+  simulation.advance_clock(50ms);
+  ASSERT_FALSE(creation->has_value());
+  holder.process->resume();
+
+  ASSERT_TRUE(scenario.cluster.wait_until(
+      [&] { return creation->has_value() && truncation->has_value(); }, 10s));
+  ASSERT_FALSE((*truncation)->has_error());
+  OpenFile file = (*creation)->get_value();
+  EXPECT_FALSE(scenario.cluster
+                   .run_task(creator, creator.client->write(file, std::nullopt,
+                                                            kBlockSize))
+                   .has_error());
+  EXPECT_FALSE(scenario.close_file(creator, file).has_error());
   EXPECT_EQ(scenario.finish_run(), "");
 }
 
