@@ -1,8 +1,11 @@
 """The procedures of docs/deployment.md and docs/security.md, without `cluster up`."""
 
 import os
+import re
+import resource
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -85,3 +88,10 @@ def test_new_keys_keep_the_data_and_lock_out_the_old_ones(cluster):
     assert (cluster.get_mount_path(1) / "file").read_text() == "kept"
     config_path = cluster.write_config_variant("old.toml", {'"keys"': '"old-keys"'})
     expect_failure("status", "--config", config_path, message="authentication failed")
+
+
+def test_daemons_reserve_their_descriptor_tables(cluster):
+    expected_count = min(16384, resource.getrlimit(resource.RLIMIT_NOFILE)[1])
+    for name in ("metadata-0", "block-0", "mount-0"):
+        status = Path(f"/proc/{cluster.get_pid(name)}/status").read_text()
+        assert int(re.search(r"FDSize:\s*(\d+)", status)[1]) >= expected_count, name

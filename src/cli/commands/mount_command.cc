@@ -13,6 +13,7 @@
 #include "fuse/mount.h"
 #include "fuse/takeover/successor.h"
 #include "fuse/takeover/supervisor.h"
+#include "system/descriptor_table.h"
 
 namespace arenafs {
 namespace {
@@ -28,6 +29,7 @@ struct MountArguments {
 };
 
 Result<void> run_daemon(const MountArguments& arguments) {
+  reserve_descriptor_table();
   ASSIGN_OR_RETURN(Config config, load_config(arguments.config_path));
   if (!arguments.volume_id.empty() && arguments.volume_id != config.volume_id) {
     return make_error(ErrorCode::kInvalidArgument,

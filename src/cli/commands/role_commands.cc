@@ -14,6 +14,7 @@
 #include "metadata_server/metadata_server.h"
 #include "monitoring/monitor.h"
 #include "scrubber/scrubber.h"
+#include "system/descriptor_table.h"
 #include "system/host_name_watcher.h"
 #include "system/system_network.h"
 #include "system/system_runtime.h"
@@ -32,6 +33,7 @@ template <typename RoleServer, typename OptionsFactory>
 Result<void> run_server(const Config& config, const std::string& name,
                         const auto& serve, OptionsFactory make_options) {
   ASSIGN_OR_RETURN(const Key cluster_key, load_cluster_key(config));
+  reserve_descriptor_table();
   SystemRuntime runtime;
   RoleServer server(runtime, config, name, cluster_key, make_options(runtime));
   ASSIGN_OR_RETURN(const auto monitor,
