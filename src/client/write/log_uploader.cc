@@ -1,7 +1,6 @@
 #include "client/write/log_uploader.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/counter.h"
 
@@ -84,8 +83,10 @@ uint64_t LogUploader::add_durable_extents(proto::Commit& commit) const {
     if (count == 0) count = kMaxCommitExtentCount;
     break;
   }
-  for (const Upload& upload : uploads_ | std::views::take(count))
+  for (size_t index = 0; index < count; ++index) {
+    const Upload& upload = uploads_[index];
     log_.add_slices(upload.position, upload.extent->get_extent(), commit);
+  }
   return count == 0 ? log_.get_start() : uploads_[count - 1].end;
 }
 
