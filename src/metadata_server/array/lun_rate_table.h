@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/units.h"
 #include "metadata/space.h"
 #include "protocol/mutation.pb.h"
 
