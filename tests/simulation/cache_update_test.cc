@@ -120,6 +120,27 @@ TEST_P(CacheUpdateTest, ResultThatOverlapsAnOwnMutationIsNotCached) {
   EXPECT_EQ(scenario_.finish_run(), "");
 }
 
+TEST_P(CacheUpdateTest, PageOfAnExtentMapNeedsNoHeartbeatRound) {
+  OpenFile file = scenario_.start_frame(second_, 8);
+  for (uint64_t index = 1; index < 40; ++index) {
+    cluster_
+        .run_task(second_, second_.client->write(file, index * kBlockSize, 8))
+        .get_value();
+  }
+  scenario_.close_file(second_, file).get_value();
+  // The reader then knows the LUNs, and the compactor has sent its query.
+  scenario_.publish(first_, "other").get_value();
+  scenario_.simulation.advance_clock(2s);
+  activate_cache(first_);
+  scenario_.look_up(first_, second_.name).get_value();
+  const uint64_t query_count = get_counter("client.query");
+  const uint64_t round_count = get_counter("metadata_server.query_confirmed");
+  EXPECT_FALSE(scenario_.read(first_, second_.name).has_error());
+  EXPECT_GT(get_counter("client.query"), query_count);
+  EXPECT_EQ(get_counter("metadata_server.query_confirmed"), round_count);
+  EXPECT_EQ(scenario_.finish_run(), "");
+}
+
 TEST_P(CacheUpdateTest, LookupsAfterAListingShareQueries) {
   constexpr uint64_t kEntryCount = 100;
   for (uint64_t index = 0; index < kEntryCount; ++index) {

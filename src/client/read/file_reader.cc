@@ -160,7 +160,8 @@ Task<Result<SharedQueryResult>> FileReader::get_mapping(Operation operation,
       if (covers_range(*page, offset, end)) co_return std::move(page);
     }
   }
-  co_return co_await pages.fetch_page(operation, id_, inode_id_, offset);
+  co_return co_await pages.fetch_page(operation, id_, inode_id_, offset,
+                                      bypass_cache);
 }
 
 void FileReader::prefetch_mapping(Operation operation,

@@ -45,8 +45,10 @@ SharedQueryResult MapPageCache::find_page(Operation operation,
 Task<Result<SharedQueryResult>> MapPageCache::fetch_page(Operation operation,
                                                          ReaderId reader_id,
                                                          InodeId inode_id,
-                                                         uint64_t offset) {
+                                                         uint64_t offset,
+                                                         bool bypass_cache) {
   proto::Query query = make_inode_query(inode_id);
+  query.set_has_cache_lease(!bypass_cache && session_.use_cache());
   query.mutable_get_inode()->set_extent_map_offset(
       std::min(offset, kMaxFileSize - 1));
   CO_ASSIGN_OR_RETURN(SharedQueryResult page,

@@ -28,10 +28,12 @@ class MapPageCache {
   SharedQueryResult find_page(Operation operation, ReaderId reader_id,
                               const SharedQueryResult& inode, uint64_t start,
                               uint64_t end);
-  // Fetches the page that starts at `offset`.
+  // Fetches the page that starts at `offset`. Unless `bypass_cache` is set, it
+  // can be as old as a leased result, which saves the leader a heartbeat round.
   Task<Result<SharedQueryResult>> fetch_page(Operation operation,
                                              ReaderId reader_id,
-                                             InodeId inode_id, uint64_t offset);
+                                             InodeId inode_id, uint64_t offset,
+                                             bool bypass_cache = false);
   // The same in the background.
   void prefetch_page(Operation operation, ReaderId reader_id, InodeId inode_id,
                      uint64_t offset);
