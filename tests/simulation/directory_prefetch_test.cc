@@ -75,6 +75,36 @@ TEST_P(DirectoryPrefetchTest, SmallTreeTakesOneQueryAndIsRecalled) {
   EXPECT_EQ(scenario_.finish_run(), "");
 }
 
+TEST_P(DirectoryPrefetchTest, SecondSubdirectoryBringsItsSiblings) {
+  std::vector<InodeId> package_ids(8);
+  for (size_t index = 0; index < package_ids.size(); ++index) {
+    package_ids[index] = create_directory({.name = std::to_string(index)}, 8);
+  }
+  wait_with_cache_lease(1s);
+  EXPECT_EQ(look_up({.name = "absent"}), InodeId{});
+  for (const InodeId package_id : package_ids) {
+    EXPECT_NE(look_up({package_id, "0"}), InodeId{});
+  }
+  EXPECT_EQ(get_count("client.query"), 3U);
+  EXPECT_EQ(scenario_.finish_run(), "");
+}
+
+TEST_P(DirectoryPrefetchTest, ListingBringsOnlyTheNewestOfManySubtrees) {
+  InodeId newest_id{};
+  for (int index = 0; index < 8; ++index) {
+    newest_id = create_directory({.name = std::to_string(index)}, 8);
+  }
+  wait_with_cache_lease(1s);
+  ASSERT_FALSE(
+      cluster_
+          .run_task(reader_, reader_.client->list_directory(kRootInodeId, {}))
+          .has_error());
+  EXPECT_NE(look_up({newest_id, "0"}), InodeId{});
+  EXPECT_EQ(get_count("client.query"), 1U);
+  EXPECT_EQ(get_count("metadata_server.speculative_result"), 8U + 1 + 8);
+  EXPECT_EQ(scenario_.finish_run(), "");
+}
+
 TEST_P(DirectoryPrefetchTest, ChangingDirectoryIsNotPrefetched) {
   const InodeId output_id = create_directory({.name = "output"}, 4);
   wait_with_cache_lease(1s);

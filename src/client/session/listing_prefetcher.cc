@@ -33,6 +33,11 @@ void ListingPrefetcher::record_page(const proto::Query::ListDirectory& request,
                    sizeof(Listing) + listing->heap_size);
 }
 
+bool ListingPrefetcher::is_listed(uint64_t inode_id, TimePoint now) {
+  const auto* known = listings_.find(inode_id);
+  return known != nullptr && now < (*known)->expiry;
+}
+
 void ListingPrefetcher::extend_query(proto::Query& query, MetadataCache& cache,
                                      TimePoint now) {
   const uint64_t parent_id = query.lookup().parent_id();

@@ -12,8 +12,8 @@
 namespace arenafs {
 
 // Recognizes a program that looks up the names that it has listed, as ls -l and
-// du do, and adds the next names to its queries. A listing alone fetches no
-// attributes, because each would be a lease that a writer must recall.
+// du do, and adds the next names to its queries. This also covers directories
+// that are too large or too new for speculative results.
 class ListingPrefetcher {
  public:
   explicit ListingPrefetcher(uint64_t capacity)
@@ -23,6 +23,8 @@ class ListingPrefetcher {
                    const proto::QueryResult& page, TimePoint now);
   // Adds prefetched keys to the lookup `query`, which `cache` cannot answer.
   void extend_query(proto::Query& query, MetadataCache& cache, TimePoint now);
+  // Whether a program has just listed the directory.
+  bool is_listed(uint64_t inode_id, TimePoint now);
 
  private:
   struct Listing {

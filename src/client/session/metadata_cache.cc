@@ -61,6 +61,31 @@ std::optional<InodeId> MetadataCache::find_entry(uint64_t parent_id,
   return InodeId{*inode_id};
 }
 
+uint64_t MetadataCache::find_parent_id(uint64_t inode_id) {
+  const Item* item = inodes_.find({inode_id, Part::kAttributes});
+  return item == nullptr ? 0 : item->parent_id;
+}
+
+std::vector<uint64_t> MetadataCache::list_next_siblings(uint64_t parent_id,
+                                                        uint64_t inode_id,
+                                                        size_t max_count) {
+  const Item* listing = inodes_.find({parent_id, Part::kListing});
+  if (listing == nullptr) return {};
+  const auto& entries = listing->result->entries();
+  const auto start_index = static_cast<int>(
+      std::ranges::find(entries, inode_id, &proto::DirectoryEntry::inode_id) -
+      entries.begin());
+  std::vector<uint64_t> sibling_ids;
+  for (int step = 1; step < entries.size() && sibling_ids.size() < max_count;
+       ++step) {
+    const auto& entry = entries[(start_index + step) % entries.size()];
+    if (S_ISDIR(entry.mode()) && !has_listing(entry.inode_id())) {
+      sibling_ids.push_back(entry.inode_id());
+    }
+  }
+  return sibling_ids;
+}
+
 std::vector<SharedQueryResult> MetadataCache::list_neighbor_files(
     uint64_t inode_id) {
   const Item* file = inodes_.find({inode_id, Part::kAttributes});

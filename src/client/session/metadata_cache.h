@@ -42,6 +42,12 @@ class MetadataCache {
   SharedQueryResult find_permissions(uint64_t inode_id) {
     return find_part(inode_id, Part::kPermissions);
   }
+  // Returns the directory in which a lookup has found the inode, or zero.
+  uint64_t find_parent_id(uint64_t inode_id);
+  // Returns up to `max_count` subdirectories of `parent_id` that have no cached
+  // listing, from the one after `inode_id` in the parent's cached listing.
+  std::vector<uint64_t> list_next_siblings(uint64_t parent_id,
+                                           uint64_t inode_id, size_t max_count);
   // See Session::list_prefetched_files().
   std::vector<SharedQueryResult> list_neighbor_files(uint64_t inode_id);
 

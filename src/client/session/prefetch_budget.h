@@ -15,7 +15,7 @@ class PrefetchBudget {
   // Lets prefetch resume after a workload that has not used it.
   static constexpr int64_t kTokensPerMiss = 1;
   // A first use saves a query, and a recall costs about as much.
-  static constexpr int64_t kTokensPerQuery = 16;
+  static constexpr int64_t kTokensPerQuery = 8;
 
   // Returns the budget of one query, which can be zero.
   uint32_t reserve_tokens() {

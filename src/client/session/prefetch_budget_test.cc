@@ -21,9 +21,9 @@ TEST(PrefetchBudgetTest, UsesSustainPrefetchAndRecallsStopIt) {
   PrefetchBudget budget;
   for (int index = 0; index < 100; ++index) {
     ASSERT_EQ(budget.reserve_tokens(), uint32_t{kMaxPrefetchBudget});
-    for (int count = 0; count < 16; ++count) budget.record_first_use();
+    for (int count = 0; count < 32; ++count) budget.record_first_use();
   }
-  for (int count = 0; count < 128; ++count) budget.record_unused_recall();
+  for (int count = 0; count < 256; ++count) budget.record_unused_recall();
   EXPECT_EQ(budget.reserve_tokens(), 0U);
 }
 

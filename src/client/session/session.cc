@@ -90,16 +90,25 @@ Task<Result<SharedQueryResult>> Session::read(Operation operation,
 
 Task<Result<SharedQueryResult>> Session::fetch_with_prefetch(
     Operation operation, proto::Query query) {
-  bool is_new_key = query.has_list_directory();
+  if (query.has_get_inode()) co_return co_await fetch(operation, query);
+  const TimePoint now = runtime_.get_time();
+  const uint64_t directory_id = query.has_lookup()
+                                    ? query.lookup().parent_id()
+                                    : query.list_directory().inode_id();
+  const bool has_listing = cache_.has_listing(directory_id);
+  bool is_new_key = true;
   if (query.has_lookup()) {
-    prefetcher_.extend_query(query, cache_, runtime_.get_time());
-    const uint64_t parent_id = query.lookup().parent_id();
-    query.set_has_listing(cache_.has_listing(parent_id));
-    is_new_key = !cache_.find_entry(parent_id, query.lookup().name());
+    prefetcher_.extend_query(query, cache_, now);
+    query.set_has_listing(has_listing);
+    is_new_key = !cache_.find_entry(directory_id, query.lookup().name());
+  } else {
+    query.set_has_listing(
+        prefetcher_.is_listed(cache_.find_parent_id(directory_id), now));
   }
   PrefetchBudget& tokens = cache_.get_prefetch_budget();
   const uint32_t budget = is_new_key ? tokens.reserve_tokens() : 0;
   query.set_prefetch_budget(budget);
+  if (!has_listing) siblings_.extend_query(query, directory_id, cache_, now);
   Result<SharedQueryResult> result =
       co_await fetch(operation, std::move(query));
   tokens.return_tokens(

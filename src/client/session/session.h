@@ -13,6 +13,7 @@
 #include "client/session/own_mutations.h"
 #include "client/session/page_leases.h"
 #include "client/session/pending_misses.h"
+#include "client/session/sibling_prefetcher.h"
 
 namespace arenafs {
 
@@ -175,6 +176,7 @@ class Session : public Membership::Observer,
   PageLeases page_leases_{runtime_, membership_, metadata_, *this};
   MetadataCache cache_;
   ListingPrefetcher prefetcher_;
+  SiblingPrefetcher siblings_;
   PendingMisses pending_misses_{runtime_};
   DroppedKeyTable dropped_keys_;
   ExternalCache* external_cache_ = nullptr;

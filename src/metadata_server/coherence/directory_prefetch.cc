@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/counter.h"
@@ -17,6 +18,7 @@ namespace {
 // An inode that has changed within this time will probably change again.
 constexpr Duration kMinInodeAge = 500ms;
 constexpr size_t kMaxSmallDirectorySize = 256;
+constexpr size_t kMaxSmallTreeCost = 64;
 // Each of these costs as much as one result.
 constexpr size_t kScannedEntriesPerCost = 16;
 constexpr size_t kResultBytesPerCost = 512;
@@ -35,24 +37,42 @@ class SubtreePrefetcher {
         state_(term.state.get_state()),
         generation_{request.generation()},
         result_(result),
+        is_traversal_(request.has_list_directory() && request.has_listing()),
         budget_(
             std::min<uint32_t>(request.prefetch_budget(), kMaxPrefetchBudget)),
         max_change_time_ns_(term.runtime.get_wall_time_ns() -
                             kMinInodeAge.count()) {}
 
-  // The lookup has found `child_id` in `parent_id`, or zero. It predicts no use
-  // of the other subdirectories, unless the whole tree is small.
-  void prefetch_for_lookup(InodeId parent_id, InodeId child_id,
-                           bool has_listing) {
-    const bool is_small_tree = fits_budget(parent_id);
-    const std::vector<InodeId> subdirectory_ids =
-        add_directory(parent_id, /*needs_listing=*/!has_listing);
-    add_subtrees({child_id});
-    if (is_small_tree) add_subtrees(subdirectory_ids);
+  // Adds the directory, and then its subtrees that fit as a whole. In a tree
+  // that is neither small nor traversed, that is only the one of `child_id`, or
+  // without it the one that has changed last.
+  void add_tree(InodeId inode_id, bool needs_listing,
+                std::optional<InodeId> child_id = {}) {
+    const bool adds_all_subtrees =
+        is_traversal_ || is_tree_below(inode_id, kMaxSmallTreeCost);
+    std::vector<InodeId> subdirectory_ids =
+        add_directory(inode_id, needs_listing);
+    std::ranges::stable_sort(
+        subdirectory_ids, std::greater(),
+        [this](InodeId id) { return get_change_time_ns(id); });
+    if (!adds_all_subtrees) {
+      subdirectory_ids.resize(child_id || subdirectory_ids.empty() ? 0 : 1);
+    }
+    // The lookup has revealed the child, so it is not among them.
+    if (child_id) subdirectory_ids.insert(subdirectory_ids.begin(), *child_id);
+    // Each level has a cost, so the budget bounds the recursion.
+    for (const InodeId subdirectory_id : subdirectory_ids) {
+      if (is_tree_below(subdirectory_id, get_remaining_budget())) {
+        add_tree(subdirectory_id, /*needs_listing=*/true);
+      }
+    }
   }
 
-  void prefetch_for_listing(InodeId directory_id) {
-    add_subtrees(add_directory(directory_id, /*needs_listing=*/false));
+  // Leaves no directory half added, if it is small.
+  void add_sibling(InodeId inode_id) {
+    if (get_remaining_budget() >= kMaxSmallTreeCost) {
+      add_tree(inode_id, /*needs_listing=*/true);
+    }
   }
 
  private:
@@ -68,13 +88,14 @@ class SubtreePrefetcher {
     return cost <= remaining_budget;
   }
 
-  // False for an inode that is no directory.
-  bool fits_budget(InodeId inode_id) const {
+  // Whether all results of the tree cost less than `cost`. False for an inode
+  // that is no directory.
+  bool is_tree_below(InodeId inode_id, size_t cost) const {
     const metadata::DirectoryRow* directory =
         state_->directories.find_row(inode_id);
     return directory != nullptr && directory->totals.get_inode_count() +
                                            directory->totals.directory_count <
-                                       get_remaining_budget();
+                                       cost;
   }
 
   int64_t get_change_time_ns(InodeId inode_id) const {
@@ -136,21 +157,6 @@ class SubtreePrefetcher {
     return subdirectory_ids;
   }
 
-  // Adds each subtree that fits as a whole, the most recently changed first.
-  void add_subtrees(std::vector<InodeId> stack) {
-    const auto get_time = [this](InodeId inode_id) {
-      return get_change_time_ns(inode_id);
-    };
-    if (stack.size() > 1) std::ranges::stable_sort(stack, {}, get_time);
-    while (!stack.empty()) {
-      const InodeId inode_id = stack.back();
-      stack.pop_back();
-      if (!fits_budget(inode_id)) continue;
-      std::ranges::copy(add_directory(inode_id, /*needs_listing=*/true),
-                        std::back_inserter(stack));
-    }
-  }
-
   // `query` is a Lookup or a ListDirectory in `directory_id`.
   bool add_result(const proto::Query& query, InodeId directory_id) {
     metadata::QueryOutcome outcome = term_.state.run_query(query);
@@ -178,6 +184,7 @@ class SubtreePrefetcher {
   const std::shared_ptr<const metadata::State> state_;
   const Generation generation_;
   proto::QueryResult& result_;
+  const bool is_traversal_;
   const size_t budget_;
   const int64_t max_change_time_ns_;
 };
@@ -204,6 +211,19 @@ void prefetch_directory(LeaderTerm& term, const proto::Query& request,
       !term.sessions.is_current(generation, request.session_id())) {
     return;
   }
+  std::vector<InodeId> sibling_ids;
+  for (int index = 0;
+       index < std::min(request.prefetched_keys_size(), kMaxPrefetchedKeyCount);
+       ++index) {
+    const proto::CacheKey& key = request.prefetched_keys(index);
+    if (key.name().empty()) {
+      sibling_ids.push_back(InodeId{key.inode_id()});
+    } else {
+      prefetch_key(term, generation, request.session_id(), key,
+                   *result.mutable_prefetched_keys());
+    }
+  }
+
   InodeId parent_id{request.lookup().parent_id()};
   const proto::Attributes* child = &result.attributes();
   for (const std::string& name : request.lookup().next_names()) {
@@ -228,14 +248,16 @@ void prefetch_directory(LeaderTerm& term, const proto::Query& request,
   }
   SubtreePrefetcher prefetcher(term, request, result);
   if (request.has_list_directory()) {
-    prefetcher.prefetch_for_listing(
-        InodeId{request.list_directory().inode_id()});
+    prefetcher.add_tree(InodeId{request.list_directory().inode_id()},
+                        /*needs_listing=*/false);
   } else if (request.has_lookup()) {
-    prefetcher.prefetch_for_lookup(
-        parent_id, InodeId{is_live_directory(*child) ? child->inode_id() : 0},
-        request.has_listing() &&
-            parent_id == InodeId{request.lookup().parent_id()});
+    const bool has_listing = request.has_listing() &&
+                             parent_id == InodeId{request.lookup().parent_id()};
+    prefetcher.add_tree(
+        parent_id, /*needs_listing=*/!has_listing,
+        InodeId{is_live_directory(*child) ? child->inode_id() : 0});
   }
+  for (const InodeId inode_id : sibling_ids) prefetcher.add_sibling(inode_id);
 }
 
 }  // namespace arenafs::metadata_server

@@ -11,9 +11,9 @@ class LeaderTerm;
 size_t count_entries(const metadata::State& state, InodeId directory_id,
                      size_t limit);
 
-// Adds to `result`, which answers `request`, the lookups of the rest of its
-// path, and speculative results from the last directory that it reads. All are
-// leased. A reader may call it. See docs/metadata-prefetch.md.
+// Adds to `result`, which answers `request`, its prefetched keys, the lookups
+// of the rest of its path, and speculative results. All are leased. A reader
+// may call it. See docs/metadata-prefetch.md.
 void prefetch_directory(LeaderTerm& term, const proto::Query& request,
                         proto::QueryResult& result);
 

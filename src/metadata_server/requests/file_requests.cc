@@ -71,10 +71,6 @@ Response make_query_response(LeaderTerm& term, const proto::Query& request,
   proto::MetadataResponse response;
   proto::QueryResult& result = *response.mutable_query_result();
   ASSIGN_OR_RETURN(result, std::move(outcome.result));
-  if (request.prefetched_keys_size() > 0) {
-    prefetch_keys(term, Generation{request.generation()}, request.session_id(),
-                  request.prefetched_keys(), *result.mutable_prefetched_keys());
-  }
   prefetch_directory(term, request, result);
   return response;
 }
