@@ -156,6 +156,12 @@ Task<void> RecordPublisher::publish_path(std::shared_ptr<Domain> domain,
   const Result<Operation> operation =
       client_.get_membership().begin_operation();
   if (operation.has_error()) co_return;
+  // After idleness, the lease is renewed during this query. The kernel's walk
+  // would start with the same one, and add one for each component.
+  if (!client_.has_cache_lease()) {
+    std::ignore = co_await client_.get_session().read(
+        operation.get_value(), make_inode_query(InodeId{start_inode_id}));
+  }
   shared_cache::PathWalk walk;
   std::string last_query;
   for (size_t count = 0; count < kMaxWalkCount; ++count) {
