@@ -265,14 +265,13 @@ TEST_P(ReadRegressionTest, ThreeCorruptRepliesAreNotReportedAsDamage) {
 // Some reads get four corrupted replies in a row, each with another checksum.
 TEST_P(ReadRegressionTest, NetworkCorruptionIsNotReportedAsDamage) {
   constexpr int kFileCount = 40;
-  for (int index = 0; index < kFileCount; ++index) {
-    ASSERT_FALSE(scenario_.publish(writer_, fmt::to_string(index)).has_error());
-  }
   const uint64_t repeated_count = get_counter("client.read_repeated");
   const uint64_t damage_count = get_counter("client.damage_found");
   for (int index = 0; index < kFileCount; ++index) {
     // After a lapse of the lease, every read would fail without a request.
     ASSERT_TRUE(cluster_.wait_until_clients_live(30s));
+    // An earlier file could be prefetched while nothing is corrupted.
+    ASSERT_FALSE(scenario_.publish(writer_, fmt::to_string(index)).has_error());
     network_.get_options().bit_flip_probability = 0.15;
     EXPECT_FALSE(scenario_.read(other_, fmt::to_string(index))
                      .has_error(ErrorCode::kChecksumMismatch));
