@@ -24,11 +24,13 @@ constexpr uint64_t kMountRate = 280;
 
 struct Settings {
   std::string pattern;
+  uint64_t server_count = 16;
   uint64_t mount_count = 4;
   uint64_t thread_count = 4;
   uint64_t seconds = 10;
   uint64_t extra_cache_mib = 256;
   uint64_t round_trip_us = 16'000;
+  uint64_t rate_percent = 100;
   bool has_standbys = false;
 };
 
@@ -36,7 +38,7 @@ class Benchmark {
  public:
   explicit Benchmark(const Settings& settings)
       : settings_(settings),
-        run_({.server_count = kServerRates.size(),
+        run_({.server_count = settings.server_count,
               .min_latency = 1us * settings.round_trip_us / 4,
               .max_latency = 1us * settings.round_trip_us * 3 / 4,
               .fence = settings.has_standbys ? FenceMethod::kScsi
@@ -45,16 +47,17 @@ class Benchmark {
   void run_pattern() {
     create_inputs();
     Simulation& simulation = run_.get_simulation();
-    for (size_t index = 0; index < kServerRates.size(); ++index) {
-      simulation.get_network().limit_bandwidth(fmt::format("block{}", index),
-                                               kServerRates[index] * 1'000'000);
+    for (size_t index = 0; index < settings_.server_count; ++index) {
+      simulation.get_network().limit_bandwidth(
+          fmt::format("block{}", index),
+          scale_rate(kServerRates[index % kServerRates.size()]));
     }
     std::vector<Mount*> mounts;
     while (mounts.size() < settings_.mount_count) {
       Mount& mount = *mounts.emplace_back(&run_.add_mount());
       mount.client.set_extra_cache_size(settings_.extra_cache_mib * kMiB);
       simulation.get_network().limit_bandwidth(mount.process.get_machine_name(),
-                                               kMountRate * 1'000'000);
+                                               scale_rate(kMountRate));
     }
     const Duration start_time = simulation.get_time();
     end_time_ = start_time + 1s * settings_.seconds;
@@ -69,6 +72,10 @@ class Benchmark {
   }
 
  private:
+  uint64_t scale_rate(uint64_t megabytes) const {
+    return megabytes * 10'000 * settings_.rate_percent;
+  }
+
   FileList create_files(uint64_t count, uint64_t size) {
     FileList files;
     while (files.size() < count) {
@@ -224,11 +231,13 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::IsMember({"farm", "tiles", "skewed-pages", "uniform",
                              "plates", "stdio", "headers", "stream", "hot-file",
                              "modules", "modules-sparse"}));
+  application.add_option("--servers", settings.server_count);
   application.add_option("--mounts", settings.mount_count);
   application.add_option("--threads", settings.thread_count);
   application.add_option("--seconds", settings.seconds);
   application.add_option("--extra-cache-mib", settings.extra_cache_mib);
   application.add_option("--round-trip-us", settings.round_trip_us);
+  application.add_option("--rate-percent", settings.rate_percent);
   application.add_flag("--standbys", settings.has_standbys);
   CLI11_PARSE(application, argument_count, arguments);
   arenafs::Benchmark(settings).run_pattern();

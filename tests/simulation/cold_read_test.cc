@@ -165,6 +165,39 @@ TEST_F(ColdReadTest, FirstReadRequestsTheWholeFile) {
   EXPECT_GE(get_request_count(), 12U);
 }
 
+TEST_F(ColdReadTest, ReadaheadIsPacedButContinuesBehindOverdueRequests) {
+  const File file = create_file(32 * kMiB);
+  network_.limit_bandwidth("mount1", 100 * kMiB);
+  // Opens the transfer window.
+  const File first_file = create_file(64 * kMiB);
+  EXPECT_FALSE(
+      simulation_.run_task(reader_.process, run_.read_file(reader_, first_file))
+          .has_error());
+  reset_counts();
+  block_replies();
+  start_read(file, {{0, kMiB}});
+  simulation_.advance_clock(100ms);
+  EXPECT_LE(get_request_count(), 13U);
+  simulation_.advance_clock(500ms);
+  EXPECT_EQ(get_request_count(), 17U);
+}
+
+TEST_F(ColdReadTest, RegionIsPrefetchedOnlyWhileNoBulkReadIsInFlight) {
+  const File texture = create_file(8 * kMiB);
+  const File plate = create_file(kMiB);
+  const uint64_t prefetch_count = get_counter("client.prefetch");
+  block_replies();
+  start_read(plate, {{0, kMiB}});
+  simulation_.advance_clock(100ms);
+  for (const ReadRun::Range& range : list_tiles(32, /*stride=*/4))
+    start_read(texture, {range});
+  simulation_.advance_clock(100ms);
+  EXPECT_EQ(get_counter("client.prefetch"), prefetch_count);
+  network_.heal();
+  simulation_.advance_clock(1s);
+  EXPECT_EQ(get_counter("client.prefetch"), prefetch_count + 8);
+}
+
 TEST_F(ColdReadTest, UnusedReadaheadStopsBeingDeep) {
   std::vector<File> files;
   while (files.size() < 16) files.push_back(create_file(8 * kMiB));
@@ -187,7 +220,7 @@ TEST_F(ColdReadTest, SmallFileTakesOneRequest) {
 
 TEST_F(ColdReadTest, DenselyReadFileIsPrefetched) {
   const File file = create_file(8 * kMiB);
-  EXPECT_FALSE(read(file, list_tiles(10, /*stride=*/13)).has_error());
+  EXPECT_FALSE(read(file, list_tiles(20, /*stride=*/6)).has_error());
   simulation_.advance_clock(1s);
   block_replies();
   EXPECT_FALSE(read(file, list_tiles(60, /*stride=*/2)).has_error());
@@ -271,9 +304,9 @@ class LowLatencyReadTest : public ColdReadTest {
 
 TEST_F(LowLatencyReadTest, RandomReadsPrefetchNoRegion) {
   const File file = create_file(8 * kMiB);
-  EXPECT_FALSE(read(file, list_tiles(10, /*stride=*/13)).has_error());
+  EXPECT_FALSE(read(file, list_tiles(20, /*stride=*/6)).has_error());
   simulation_.advance_clock(1s);
-  EXPECT_EQ(get_request_count(), 10U);
+  EXPECT_EQ(get_request_count(), 20U);
 }
 
 class SmallCacheReadTest : public ColdReadTest {

@@ -41,7 +41,7 @@ Task<Result<Buffer>> BlockFetcher::fetch_blocks(Operation operation,
   const auto fetch = std::make_shared<Fetch>(runtime_, start, end);
   FetchPointer table_source = shared ? nullptr : find_table_source(key, *fetch);
   fetches_[key].push_back(fetch);
-  const LatencyEstimator::Request request =
+  const LatencyEstimator::Position request =
       estimator_.start_request(end - start, runtime_.get_time());
   Result<Buffer> data = co_await request_blocks(operation, extent, *fetch,
                                                 std::move(table_source),

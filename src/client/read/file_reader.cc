@@ -1,5 +1,6 @@
 #include "client/read/file_reader.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@ namespace arenafs {
 namespace {
 
 constexpr Duration kInterruptPollInterval = 200ms;
+constexpr Duration kMinReadaheadInterval = 5ms;
 constexpr int kMaxUnstableAttemptCount = 16;
 // After these, a seek continues in the newer version of a changing file. Each
 // offset that it skips then had the other kind at some time during the call.
@@ -188,18 +190,29 @@ Task<Result<std::shared_ptr<ReadWindow::Piece>>> FileReader::read_pieces(
   }
   // A read from the caches does not wait, but obtaining `mapping` can have.
   CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
+  const absl::Cleanup stop_readahead = [this] { window_.stop_readahead(); };
+  const TimePoint start_time = context_.runtime.get_time();
   for (const auto& piece : pieces) {
     while (!piece->result.has_value()) {
-      CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
+      const TimePoint now = context_.runtime.get_time();
       TimePoint deadline = context_.membership.get_wait_deadline(operation);
-      if (is_interrupted) {
+      if (is_interrupted)
+        deadline = std::min(deadline, now + kInterruptPollInterval);
+      // One slow server must not keep the others from their part of the file.
+      if (window_.has_unrequested_readahead()) {
         deadline = std::min(
-            deadline, context_.runtime.get_time() + kInterruptPollInterval);
+            deadline, now + kMinReadaheadInterval + (now - start_time) / 4);
       }
       const bool is_notified = co_await piece->completed.wait(deadline);
       CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
-      if (!is_notified && is_interrupted && is_interrupted())
+      if (is_notified) continue;
+      if (is_interrupted &&
+          context_.runtime.get_time() >= start_time + kInterruptPollInterval &&
+          is_interrupted()) {
         co_return make_error(ErrorCode::kInterrupted, "the reader was killed");
+      }
+      window_.continue_readahead();
+      prefetch_mapping(operation, *mapping, end);
     }
     if (piece->result->has_error()) co_return piece;
   }

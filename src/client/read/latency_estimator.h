@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "base/units.h"
 
 namespace arenafs {
@@ -13,14 +15,21 @@ class LatencyEstimator {
 
   struct Request {
     uint64_t size;
-    // The bytes of bulk requests in flight at its start, its own included.
-    uint64_t backlog_size;
+    // No other request of its class was in flight at its start.
+    bool is_first;
+    // The value of `delivered_size_` at its start.
+    uint64_t delivered_size;
     TimePoint start_time;
   };
 
-  Request start_request(uint64_t size, TimePoint now);
-  void end_request(const Request& request, bool has_succeeded, TimePoint now);
+  using Position = std::list<Request>::iterator;
 
+  Position start_request(uint64_t size, TimePoint now);
+  void end_request(Position position, bool has_succeeded, TimePoint now);
+
+  // Returns how many more bytes of bulk requests the mount's link needs to stay
+  // busy. More would only delay its short requests.
+  uint64_t get_free_size(TimePoint now) const;
   // Returns the median latency of a short request, or zero.
   Duration get_latency() const;
   // Whether that is so high that the array must be overloaded.
@@ -30,13 +39,18 @@ class LatencyEstimator {
   // Returns the bytes that take as long to transfer as a short read takes. Zero
   // means that no speculation pays: latency is low, or is that of a queue.
   uint64_t get_miss_cost() const;
+  uint64_t get_bulk_request_count() const { return bulk_requests_.size(); }
   // Returns the bytes per second of bulk requests.
   double get_rate() const;
 
  private:
   void record_latency(double seconds);
 
-  uint64_t backlog_size_ = 0;
+  // In flight, oldest first.
+  std::list<Request> short_requests_;
+  std::list<Request> bulk_requests_;
+  // Of bulk requests.
+  uint64_t delivered_size_ = 0;
   // Each is zero before its first sample.
   double latency_seconds_ = 0;
   // The recent minimum.

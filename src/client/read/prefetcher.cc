@@ -17,8 +17,9 @@ constexpr uint32_t kMinRegionMissCount = 5;
 // Bounds the search of a fragmented region.
 constexpr int kMaxRegionSliceCount = 32;
 constexpr size_t kMaxQueueLength = 512;
+constexpr size_t kMaxIdleQueueLength = 64;
 // The requests in flight take about this long at most.
-constexpr double kMaxBacklogSeconds = 0.25;
+constexpr double kMaxBacklogSeconds = 0.03;
 
 }  // namespace
 
@@ -49,13 +50,15 @@ void Prefetcher::record_miss(const proto::QueryResult& file,
       list_missing_chunks(file.extent_map(), start, end);
   if (requests.empty() ||
       miss_count * miss_cost < requests.size() * ChunkCache::kChunkSize ||
-      !chunks_.should_admit(requests.size() + pending_keys_.size(),
+      !chunks_.should_admit(requests.size() + idle_queue_.size(),
                             miss_count / requests.size())) {
     return;
   }
   COUNT_EVENT("client.region_prefetched");
   chunks_.reset_read_count(region_key);
-  for (Request& request : requests) add_request(std::move(request));
+  idle_queue_.insert(idle_queue_.begin(), requests.begin(), requests.end());
+  idle_queue_.resize(std::min(idle_queue_.size(), kMaxIdleQueueLength));
+  start_requests();
 }
 
 bool Prefetcher::add_slice(const proto::Slice& slice) {
@@ -113,20 +116,31 @@ bool Prefetcher::add_request(Request request) {
 }
 
 void Prefetcher::start_requests() {
-  const uint64_t limit =
-      std::min(memory_.get_limit() / 4,
-               static_cast<uint64_t>(extents_.get_estimator().get_rate() *
-                                     kMaxBacklogSeconds));
-  while (!queue_.empty() &&
-         (in_flight_weight_ == 0 || in_flight_weight_ < limit)) {
-    const uint64_t size = queue_.front().size;
-    in_flight_weight_ += queue_.front().get_weight();
-    MemoryBudget::Charge charge(memory_, TransferPool::is_pooled(size)
-                                             ? TransferPool::kSlotSize
-                                             : size);
-    runtime_.spawn(run_request(std::move(queue_.front()), std::move(charge)));
-    queue_.pop_front();
+  const LatencyEstimator& estimator = extents_.get_estimator();
+  const uint64_t limit = std::clamp<uint64_t>(
+      static_cast<uint64_t>(estimator.get_rate() * kMaxBacklogSeconds), 1,
+      std::max<uint64_t>(memory_.get_limit() / 4, 1));
+  for (; !queue_.empty() && in_flight_weight_ < limit; queue_.pop_front()) {
+    start_request(std::move(queue_.front()));
   }
+  if (estimator.get_bulk_request_count() > in_flight_chunk_count_) return;
+  for (; !idle_queue_.empty() && in_flight_weight_ < limit;
+       idle_queue_.pop_front()) {
+    Request& request = idle_queue_.front();
+    if (pending_keys_.emplace(get_extent_key(request.extent), request.start)
+            .second) {
+      start_request(std::move(request));
+    }
+  }
+}
+
+void Prefetcher::start_request(Request request) {
+  in_flight_weight_ += request.get_weight();
+  if (request.is_chunk) ++in_flight_chunk_count_;
+  MemoryBudget::Charge charge(memory_, TransferPool::is_pooled(request.size)
+                                           ? TransferPool::kSlotSize
+                                           : request.size);
+  runtime_.spawn(run_request(std::move(request), std::move(charge)));
 }
 
 Task<void> Prefetcher::run_request(Request request,
@@ -150,6 +164,7 @@ Task<void> Prefetcher::run_request(Request request,
   }
   pending_keys_.erase(key);
   in_flight_weight_ -= request.get_weight();
+  if (request.is_chunk) --in_flight_chunk_count_;
   start_requests();
 }
 

@@ -32,6 +32,8 @@ class Prefetcher {
   // Loads the blocks of a short `slice`. Returns false if they are cached or
   // requested, or if the queue is full.
   bool add_slice(const proto::Slice& slice);
+  // Call it when a bulk read has ended, which can leave the link idle.
+  void start_requests();
 
  private:
   struct Request {
@@ -50,7 +52,7 @@ class Prefetcher {
   std::vector<Request> list_missing_chunks(const proto::ExtentMap& map,
                                            uint64_t start, uint64_t end) const;
   bool add_request(Request request);
-  void start_requests();
+  void start_request(Request request);
   Task<void> run_request(Request request, MemoryBudget::Charge charge);
 
   Runtime& runtime_;
@@ -59,9 +61,13 @@ class Prefetcher {
   ChunkCache& chunks_;
   MemoryBudget& memory_;
   std::deque<Request> queue_;
-  // The requests that are queued or in flight.
+  // The chunks of regions, newest first. They wait until no other bulk read is
+  // in flight, because on a saturated link they cost more than they save.
+  std::deque<Request> idle_queue_;
+  // The requests that are in `queue_` or in flight.
   absl::flat_hash_set<ChunkCache::Key> pending_keys_;
   uint64_t in_flight_weight_ = 0;
+  uint64_t in_flight_chunk_count_ = 0;
 };
 
 }  // namespace arenafs

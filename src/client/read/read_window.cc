@@ -120,17 +120,16 @@ ReadWindow::PieceList ReadWindow::start_read(Operation operation,
     add_piece(access,
               cut_piece(map, end_, reads_to_limit ? limit : end, limit));
   }
+  stop_readahead();
   // Refilling only at half of the target keeps the requests large.
   if (readahead > 0 && (end_ - end <= readahead / 2 ||
                         (reads_whole_chunks && estimator.is_latency_high()))) {
     const uint64_t target = std::min(end + readahead, limit);
-    while (end_ < target && pieces_.size() < kMaxPieceCount &&
-           !budget_.memory.is_exhausted() && budget_.transfers.has_room()) {
-      Piece& piece = add_piece(
-          {operation, policy, nullptr},
-          cut_piece(map, end_, reads_whole_chunks ? limit : target, limit));
-      piece.is_speculative = !piece.result;
-    }
+    readahead_ = {{operation, policy, nullptr},
+                  file,
+                  target,
+                  reads_whole_chunks ? limit : target};
+    continue_readahead();
   }
 
   PieceList pieces = take_pieces(start, end);
@@ -144,7 +143,29 @@ ReadWindow::PieceList ReadWindow::start_read(Operation operation,
   return pieces;
 }
 
+void ReadWindow::continue_readahead() {
+  if (!readahead_) return;
+  const proto::ExtentMap& map = readahead_->file->extent_map();
+  const uint64_t limit =
+      std::min(readahead_->file->attributes().size(), map.end_offset());
+  uint64_t free_size =
+      budget_.has_priority
+          ? UINT64_MAX
+          : reader_.get_estimator().get_free_size(runtime_.get_time());
+  while (end_ < readahead_->target && pieces_.size() < kMaxPieceCount &&
+         !budget_.memory.is_exhausted() && budget_.transfers.has_room() &&
+         free_size > 0) {
+    Piece& piece = add_piece(readahead_->access,
+                             cut_piece(map, end_, readahead_->limit, limit));
+    piece.is_speculative = !piece.result;
+    if (!piece.result) free_size -= std::min(free_size, piece.slice.length());
+  }
+  if (!holder_position_) update_holders();
+  if (end_ >= readahead_->target) stop_readahead();
+}
+
 void ReadWindow::clear() {
+  stop_readahead();
   discard_pieces();
   next_offset_ = UINT64_MAX;
   update_holders();
@@ -261,6 +282,7 @@ Task<void> ReadWindow::fetch(ExtentReader& reader, Prefetcher& prefetcher,
         copy_short_piece(slice, std::move(piece->result->get_value()));
   }
   piece->completed.notify_all();
+  prefetcher.start_requests();
 }
 
 }  // namespace arenafs

@@ -19,8 +19,9 @@ class ReadWindow;
 // The readahead memory of one client, which its windows share equally.
 struct ReadaheadBudget {
   ReadaheadBudget(Scheduler& scheduler, uint64_t memory_limit,
-                  bool has_priority)
-      : limit(memory_limit),
+                  bool is_priority_mount)
+      : has_priority(is_priority_mount),
+        limit(memory_limit),
         memory(scheduler, memory_limit),
         transfers(scheduler,
                   TransferWindow::kInitialLimit * (has_priority ? 8 : 1)) {}
@@ -33,6 +34,8 @@ struct ReadaheadBudget {
   // Adds `amount` to `credit`, within its bounds.
   void add_credit(int64_t amount);
 
+  // Such a mount does not pace its readahead for the sake of short reads.
+  const bool has_priority;
   uint64_t limit;
   // A quarter of the readahead bytes that were read, less those that were
   // discarded. Readahead starts deep only while it is positive.
@@ -81,6 +84,12 @@ class ReadWindow {
   PieceList start_read(Operation operation, const SharedQueryResult& file,
                        uint64_t start, uint64_t end);
 
+  // Readahead that has found no room can be requested while the read waits.
+  // Call stop_readahead() when the read has ended.
+  bool has_unrequested_readahead() const { return readahead_.has_value(); }
+  void continue_readahead();
+  void stop_readahead() { readahead_.reset(); }
+
   // Returns the end of what has been requested.
   uint64_t get_end() const { return end_; }
 
@@ -97,6 +106,14 @@ class ReadWindow {
     CachePolicy policy;
     // Set for a short random read, whose misses the prefetcher counts.
     SharedQueryResult file;
+  };
+
+  struct Readahead {
+    Access access;
+    SharedQueryResult file;
+    uint64_t target;
+    // Where the last piece may end.
+    uint64_t limit;
   };
 
   // Returns how far beyond the current read to fetch a file of `file_size`.
@@ -128,6 +145,8 @@ class ReadWindow {
   // Contiguous, ending at `end_`.
   std::deque<std::shared_ptr<Piece>> pieces_;
   uint64_t end_ = 0;
+  // Set while a read waits, and has readahead left to request.
+  std::optional<Readahead> readahead_;
   // Where a sequential read continues, and the bytes read in sequence so far.
   uint64_t next_offset_ = 0;
   uint64_t sequential_length_ = 0;
