@@ -97,6 +97,9 @@ std::optional<GrantableArena> choose_arena(const Context& context,
   if (candidates.empty()) return std::nullopt;
   const uint64_t max_free_bytes =
       std::ranges::max(candidates, {}, &GrantableArena::free_bytes).free_bytes;
+  // Beside a full trash, only the slow servers can have empty arenas.
+  const uint64_t min_free_bytes =
+      max_free_bytes / (context.rules_version >= 7 ? 8 : 2);
   const absl::flat_hash_map<LunId, Load> lun_loads = compute_lun_loads(context);
   absl::flat_hash_map<std::string_view, Load> server_loads;
   for (const auto& [lun_id, lun] : state.luns.get_rows()) {
@@ -120,7 +123,7 @@ std::optional<GrantableArena> choose_arena(const Context& context,
       server_cost = server_cost * 100 / percent->second;
     }
     return std::make_tuple(
-        arena.free_bytes < max_free_bytes / 2, !is_preferred, server_cost,
+        arena.free_bytes < min_free_bytes, !is_preferred, server_cost,
         lun_loads.at(arena.lun_id).compute_cost(context.rules_version),
         lun.last_grant_epoch);
   };

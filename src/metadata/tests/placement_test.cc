@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "metadata/space.h"
+#include "metadata/striping.h"
 #include "metadata/tests/fixture.h"
 
 namespace arenafs::metadata {
@@ -24,11 +25,11 @@ class PlacementTest : public StateTest {
   }
 
   // Each grant goes to a new member.
-  void acquire_grants(int count) {
+  void acquire_grants(int count, std::string_view options = "") {
     for (; count > 0; --count) {
       sender = join_member(fmt::format("node{}", get_index()));
       const proto::Grant grant =
-          get_result("acquire_grant {excluded_lun_ids: 0}").grant();
+          get_result("acquire_grant {excluded_lun_ids: 0 $}", options).grant();
       const uint32_t lun_id = to_integer(get_lun_id(grant.arena_address()));
       open_grants_.at(lun_id).push_back(grant);
     }
@@ -75,6 +76,33 @@ TEST_F(PlacementTest, GrantsAreProportionalToFreeSpace) {
   acquire_grants(18);
   EXPECT_EQ(open_grants_[1].size(), 6);
   add_used_bytes(get_state(), LunId{1}, -kUsedBytes);
+}
+
+TEST_F(PlacementTest, GrantsAreProportionalToRates) {
+  acquire_grants(20, "lun_rates {lun_id: 1 percent: 25}");
+  EXPECT_EQ(open_grants_[1].size(), 4);
+}
+
+TEST_F(PlacementTest, StripesFollowServerCountAndMetadataLimit) {
+  EXPECT_EQ(compute_striping(get_state(), 0).stripe_size(), 16 * kMiB);
+  for (uint32_t lun_id = 3; lun_id < 32; ++lun_id)
+    add_lun(lun_id, std::to_string(lun_id));
+  EXPECT_EQ(compute_striping(get_state(), 0).stripe_size(), kMiB);
+  // The capacity is 1.9 TiB: 500,000 extents of 4 MiB, with 66 MiB of state.
+  EXPECT_EQ(compute_striping(get_state(), 256 * kMiB).stripe_size(), 4 * kMiB);
+  EXPECT_EQ(compute_striping(get_state(), kMiB).stripe_size(), 16 * kMiB);
+}
+
+TEST_F(PlacementTest, GrantsOfAllMembersFitIntoUnusedSpace) {
+  EXPECT_EQ(compute_striping(get_state(), 0).grant_count(), 3);
+  constexpr uint64_t kUsedBytes = kArenaCount * kArenaSize;
+  for (const uint32_t lun_id : {1, 2})
+    add_used_bytes(get_state(), LunId{lun_id}, kUsedBytes);
+  for (int index = 0; index < 8; ++index)
+    join_member(fmt::format("node{}", index));
+  EXPECT_EQ(compute_striping(get_state(), 0).grant_count(), 0);
+  for (const uint32_t lun_id : {1, 2})
+    add_used_bytes(get_state(), LunId{lun_id}, -kUsedBytes);
 }
 
 }  // namespace

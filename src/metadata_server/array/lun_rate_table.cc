@@ -8,11 +8,14 @@ namespace {
 
 // The average covers this period, or more if it has too few reports.
 constexpr Duration kAveragingPeriod = 2s;
-constexpr double kMaxReportWeight = 1.0 / 8;
+constexpr double kMaxReportWeight = 1.0 / 10;
 constexpr std::chrono::duration<double> kDecayPeriod = 300s;
 // Bounds the effect of one report, in both directions.
 constexpr double kMaxRatio = 10;
-constexpr double kSlowRatio = 2.0 / 3;
+// A LUN with twice the latency gets a quarter of the data. With a gain of 1,
+// its latency would have to stay higher.
+constexpr double kGain = 2;
+constexpr double kSlowRatio = 0.75;
 
 }  // namespace
 
@@ -41,7 +44,7 @@ LunRates LunRateTable::list_rates(TimePoint now) const {
   LunRates rates;
   for (const auto& [lun_id, average] : averages_) {
     const auto percent = static_cast<uint32_t>(
-        std::lround(100 * std::exp(average.get_log_ratio(now))));
+        std::lround(100 * std::exp(kGain * average.get_log_ratio(now))));
     if (percent >= 100) continue;
     proto::LunRate& rate = *rates.Add();
     rate.set_lun_id(to_integer(lun_id));
@@ -52,11 +55,13 @@ LunRates LunRateTable::list_rates(TimePoint now) const {
 
 metadata::LunSet LunRateTable::find_slow_luns(TimePoint now) const {
   metadata::LunSet luns;
+  bool has_slow_lun = false;
   for (const auto& [lun_id, average] : averages_) {
-    if (average.get_log_ratio(now) < std::log(kSlowRatio))
-      luns.set(to_integer(lun_id));
+    const double log_ratio = average.get_log_ratio(now);
+    if (log_ratio < 0) luns.set(to_integer(lun_id));
+    has_slow_lun |= log_ratio < std::log(kSlowRatio);
   }
-  return luns;
+  return has_slow_lun ? luns : metadata::LunSet();
 }
 
 }  // namespace arenafs::metadata_server

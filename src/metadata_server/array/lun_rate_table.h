@@ -15,9 +15,9 @@ using LunRates = google::protobuf::RepeatedPtrField<proto::LunRate>;
 class LunRateTable {
  public:
   void record_rates(const LunRates& rates, TimePoint now);
-  // Returns the averages that are below 100 percent.
+  // Returns the squares of the averages that are below 100 percent.
   LunRates list_rates(TimePoint now) const;
-  // Returns the LUNs that take much less data than the others.
+  // Returns the LUNs below the median rate, if any is below 3/4 of it.
   metadata::LunSet find_slow_luns(TimePoint now) const;
 
  private:
