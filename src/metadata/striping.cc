@@ -19,7 +19,7 @@ constexpr uint64_t kMaxTotalGrantCount = 2048;
 constexpr uint64_t kExtentStateSize = 140;
 
 uint64_t get_preferred_stripe_size(uint64_t server_count) {
-  // Each of so few servers has enough links and files to be evenly loaded.
+  // Few servers are evenly loaded by whole extents, which cost less.
   if (server_count <= 4) return kMaxExtentDataLength;
   return std::max(kMiB, kMaxExtentDataLength / std::bit_floor(server_count));
 }

@@ -14,7 +14,7 @@ namespace arenafs::metadata_server {
 
 // Handles the members whose AcquireGrant the state machine refused although
 // space may become free: recalls grants for them, and decides when the array is
-// really full.
+// really full. It also advises every member where to put its data.
 class GrantScheduler {
  public:
   // Also the shortest time for which a member keeps a new grant.

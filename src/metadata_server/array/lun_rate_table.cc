@@ -16,6 +16,8 @@ constexpr double kMaxRatio = 10;
 // its latency would have to stay higher.
 constexpr double kGain = 2;
 constexpr double kSlowRatio = 0.75;
+// A shorter delay must not cost entries of the trash.
+constexpr Duration kMinSlowDuration = 5s;
 
 }  // namespace
 
@@ -35,8 +37,15 @@ void LunRateTable::record_rates(const LunRates& rates, TimePoint now) {
         std::min(kMaxReportWeight,
                  std::chrono::duration<double>(now - average.update_time) /
                      kAveragingPeriod);
-    average = {std::lerp(average.get_log_ratio(now), std::log(ratio), weight),
-               now};
+    average.log_ratio =
+        std::lerp(average.get_log_ratio(now), std::log(ratio), weight);
+    if (average.log_ratio < std::log(kSlowRatio)) {
+      average.slow_duration +=
+          std::min<Duration>(now - average.update_time, 1s);
+    } else {
+      average.slow_duration = {};
+    }
+    average.update_time = now;
   }
 }
 
@@ -59,7 +68,8 @@ metadata::LunSet LunRateTable::find_slow_luns(TimePoint now) const {
   for (const auto& [lun_id, average] : averages_) {
     const double log_ratio = average.get_log_ratio(now);
     if (log_ratio < 0) luns.set(to_integer(lun_id));
-    has_slow_lun |= log_ratio < std::log(kSlowRatio);
+    has_slow_lun |= log_ratio < std::log(kSlowRatio) &&
+                    average.slow_duration >= kMinSlowDuration;
   }
   return has_slow_lun ? luns : metadata::LunSet();
 }

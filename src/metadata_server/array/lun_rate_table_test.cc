@@ -37,8 +37,8 @@ TEST_F(LunRateTableTest, SimilarLunsAreNotSlow) {
   EXPECT_TRUE(table_.find_slow_luns(now_).none());
 }
 
-TEST_F(LunRateTableTest, OneReportMakesNoLunSlow) {
-  record_reports(1, {0, 100, 100});
+TEST_F(LunRateTableTest, ShortDelayMakesNoLunSlow) {
+  record_reports(30, {0, 100, 100});
   EXPECT_TRUE(table_.find_slow_luns(now_).none());
 }
 
