@@ -2,6 +2,7 @@
 // depend on the machine.
 #include <gtest/gtest.h>
 
+#include "base/counter.h"
 #include "tests/simulation/overload_run.h"
 #include "tests/simulation/path_faults.h"
 
@@ -236,6 +237,29 @@ TEST(SlowMountLinkTest, TransfersKeepGoodput) {
   EXPECT_EQ(run.get_statistics().first_error, "");
   EXPECT_GT(writer.written_size / seconds, 0.9 * kLinkRate);
   EXPECT_GT(reader.read_size / 60, 0.9 * kLinkRate / 4);
+}
+
+TEST(SlowMountLinkTest, StripesAreLimitedOnlyWhileShortReadsAreDelayed) {
+  constexpr uint64_t kLinkRate = 50 * kMiB;
+  OverloadRun run(/*server_count=*/16, /*luns_per_server=*/1,
+                  /*direct_io=*/true);
+  OverloadRun::Mount& mount = run.add_mount();
+  run.limit_link(mount.process.get_machine_name(), kLinkRate);
+  const uint64_t initial_count = get_counter("client.link_queue_full");
+  run.create_file(32 * kMiB, mount);
+  EXPECT_EQ(get_counter("client.link_queue_full"), initial_count);
+
+  run.start_short_reader(mount);
+  run.advance_clock(500ms);
+  run.start_writers(mount, 4, 2 * kFileSize);
+  const Duration start_time = run.get_cluster().get_simulation().get_time();
+  run.advance_clock(4s);
+  run.stop_load();
+  const Duration duration =
+      run.get_cluster().get_simulation().get_time() - start_time;
+  EXPECT_EQ(run.get_statistics().first_error, "");
+  EXPECT_GT(get_counter("client.link_queue_full"), initial_count);
+  EXPECT_GT(mount.written_size * 1000 / (duration / 1ms), 0.9 * kLinkRate);
 }
 
 }  // namespace

@@ -25,6 +25,9 @@ constexpr uint64_t kStripeOffsetDivisor = 32;
 constexpr uint64_t kFullQueueSize = 24 * kMiB;
 // If every grant has such a queue, a server without one of them may be idle.
 constexpr uint64_t kBusyQueueSize = 4 * kMiB;
+// About twice what a link of 300 MB/s carries during one write. See
+// journal/write-path.md.
+constexpr uint64_t kLinkQueueSize = 8 * kMiB;
 constexpr uint64_t kPrefetchThreshold = 64 * kMiB;
 constexpr Duration kPrefetchBackoff = 1s;
 // After this wait for space elsewhere, slow LUNs are used. It leaves the leader
@@ -134,7 +137,24 @@ Task<Result<void>> Allocator::request_space(Operation operation,
   co_return {};
 }
 
+bool Allocator::is_link_queue_full() const {
+  if (!is_striping() || !array_.are_short_reads_delayed()) return false;
+  uint64_t size = 0;
+  for (const auto& grant : grants_) {
+    // The bytes of a long extent or for a slow server wait elsewhere.
+    if (grant->unwritten_size > 0 &&
+        !array_.is_server_lagging(get_lun_id(grant->arena_address))) {
+      size += std::min(grant->unwritten_size, 2 * kMiB);
+    }
+  }
+  return size >= kLinkQueueSize;
+}
+
 bool Allocator::is_congested() const {
+  if (is_link_queue_full()) {
+    COUNT_EVENT("client.link_queue_full");
+    return true;
+  }
   // The first stripes of a file wait for their grants.
   const bool expects_grants =
       is_striping() && acquisition_count_ > count_usable_grants();

@@ -122,6 +122,8 @@ class Allocator {
   uint64_t count_unwritten_bytes(LunId lun_id) const;
   // Whether enough bytes wait for the LUN's server to keep its window full.
   bool is_server_queue_full(LunId lun_id) const;
+  // Whether more stripes would only delay this mount's short reads further.
+  bool is_link_queue_full() const;
   bool is_queue_full(const Grant& grant) const;
   std::vector<LunId> list_excluded_luns(bool is_prefetch) const;
   // Returns the grant's claim to the next extent, which has `length`.

@@ -23,6 +23,9 @@ constexpr Duration kBacklogTimeout = 3s;
 // answers on another one.
 constexpr Duration kConnectionTimeout = 15s;
 constexpr Duration kSlowServerPeriod = 300s;
+// Of a write of 1 MiB.
+constexpr Duration kMinLagDuration = 100ms;
+constexpr int kLagRatio = 3;
 constexpr Duration kReloadInterval = 250ms;
 constexpr Duration kStallSuspicion = 750ms;
 
@@ -220,6 +223,10 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
       latencies_.record_request(lun_id, request.has_write(), transfer_size,
                                 runtime_.get_time() - start_time);
     }
+    if (request.has_read() && transfer_size < kBulkTransferSize) {
+      read_delays_.record_read(connection.last_reply_time - start_time,
+                               connection.last_reply_time);
+    }
     record_request(request, transfer_size, runtime_.get_time() - start_time);
   }
   co_return std::move(reply);
@@ -280,6 +287,12 @@ Duration ArrayClient::estimate_write_duration(LunId lun_id,
   return writes_.estimate_duration(
       lun == luns_.end() ? std::string_view() : lun->second.server_name(),
       unwritten_size);
+}
+
+bool ArrayClient::is_server_lagging(LunId lun_id) const {
+  return estimate_write_duration(lun_id, kMiB) >
+         std::max(kMinLagDuration, kLagRatio * writes_.estimate_duration(
+                                                   /*server_name=*/{}, kMiB));
 }
 
 bool ArrayClient::have_same_server(LunId lun_id, LunId other_id) const {

@@ -7,6 +7,7 @@
 #include "client/array/path_selector.h"
 #include "client/array/progress_monitor.h"
 #include "client/array/reachability_monitor.h"
+#include "client/array/read_delay_meter.h"
 #include "client/array/server_connections.h"
 #include "client/array/write_scheduler.h"
 #include "client/session/metadata_client.h"
@@ -74,9 +75,14 @@ class ArrayClient {
   uint64_t get_window_size(LunId lun_id) const;
   // As WriteScheduler::estimate_duration(), for the LUN's server.
   Duration estimate_write_duration(LunId lun_id, uint64_t unwritten_size) const;
+  // Whether the LUN's server takes much longer for a write than a typical one.
+  bool is_server_lagging(LunId lun_id) const;
   // Also true for one LUN that is still unknown.
   bool have_same_server(LunId lun_id, LunId other_id) const;
   std::vector<LunId> list_luns() const;
+  bool are_short_reads_delayed() const {
+    return read_delays_.are_reads_delayed(runtime_.get_time());
+  }
   LunLatencies& get_latencies() { return latencies_; }
   // Whether the LUN is known to have left the volume.
   bool is_removed(LunId lun_id) const { return removed_luns_.contains(lun_id); }
@@ -176,6 +182,7 @@ class ArrayClient {
                          std::bind_front(&ArrayClient::leave_slow_server, this),
                          std::bind_front(&ArrayClient::abandon_writes, this)};
   LunLatencies latencies_;
+  ReadDelayMeter read_delays_;
   bool is_reloading_luns_ = false;
   // Writes have their own, so that no other request queues behind their
   // payloads.
