@@ -7,8 +7,9 @@ namespace {
 
 // Behind a longer queue, a recall is a small part of the latency.
 constexpr size_t kMaxPendingProposalCount = 64;
-// A long round trip holds this many proposals without any queue.
-constexpr size_t kMaxDistantProposalCount = 4096;
+// A long round trip can hold this many proposals without a queue. A saturated
+// leader, whose heartbeats are late too, has more.
+constexpr size_t kMaxDistantProposalCount = 1024;
 // A proposal passes the Raft core, a peer request and a frame writer.
 constexpr int kAppendTaskCount = 3;
 
