@@ -150,7 +150,8 @@ RunResult run_random_cluster(uint64_t seed, uint64_t scrubber_count,
   if (random.get_bool(0.15)) {
     use_large_files(cluster_options, workload_options);
     // With so many servers, the stripes have 1 MiB.
-    if (seed % 3 == 0 && !with_removals) cluster_options.block_server_count = 16;
+    if (seed % 3 == 0 && !with_removals)
+      cluster_options.block_server_count = 16;
   }
   cluster_options.scrubber_count = scrubber_count;
   if (with_maintenance) cluster_options.replica_count = 5;
