@@ -106,12 +106,10 @@ Task<Result<void>> ExtentUpload::write_and_flush(proto::WriteBlocks request,
                             operation_, get_lun_id(extent_.address()), size));
     if (outcome_.has_value()) co_return {};
     // The last write also flushes, which usually covers the earlier ones,
-    // because they precede it on one connection. A small one overtakes them. In
-    // a long extent it must not keep a slot for which other writes wait.
+    // because they precede it on one connection. A small one overtakes them.
     const bool should_flush =
-        is_last &&
-        (is_first || ((pending_write_count_ == 1 ||
-                       size >= ServerConnections::kBulkTransferSize)));
+        is_last && (pending_write_count_ == 1 ||
+                    size >= ServerConnections::kBulkTransferSize);
     request.set_should_flush(should_flush);
     sent_size_ += size;
     CO_ASSIGN_OR_RETURN(
