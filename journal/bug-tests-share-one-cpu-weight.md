@@ -25,7 +25,7 @@ To reproduce it, two or three copies of the history test ran on three CPUs, besi
 
 - One failure had the symptom from CI: `sendfile`, `write` and `close` gave EIO after 60 s, with no fence. The test had killed the other block server, and the remaining one reached the store only through the starved proxies, so its calls timed out for 90 s.
 - In one, that server did not open its LUNs within 60 s.
-- In two, a mount logged nothing for 50 and 63 s, and was fenced. No stack was captured, so starvation is not proven for those.
+- In two, a mount logged nothing for 50 and 63 s, and was fenced. No stack was captured, so starvation is not proven for those. A monitor of the daemons' threads saw no such pause in the seven later runs, or in ten more minutes with four copies.
 
 The same load reproduced the timeout of `cache_mappings_stall_daemon` in one run of one. It did not reproduce the other five, so their cause is inferred from the last column.
 
@@ -42,6 +42,9 @@ The same load reproduced the timeout of `cache_mappings_stall_daemon` in one run
 | `/proc/pressure/cpu`, the load average | They count the niced linters, and CPUs that the run may not use |
 | `/proc/schedstat` | Needs a kernel option that the test machine lacks |
 | **Idle and niced time of the allowed CPUs in `/proc/stat`** | Chosen. Time that a hypervisor steals counts as busy |
+
+With these changes, `shared` took 649 s on nine CPUs, and none of the seven failed. One other case showed [a deadlock of the mount](bug-load-waits-for-blocked-writer.md).
+That run counted all niced time as spare. The linters' session got its tenth even beside 35 clusters and seven runnable threads per CPU, so niced time now counts at 40%.
 
 **Tests.** `test_worker_and_restarted_process_have_own_sessions` and `test_concurrency_limit_follows_spare_capacity`.
 

@@ -10,21 +10,22 @@ from pathlib import Path
 from harness import TEST_DIRECTORY
 
 SAMPLE_SECONDS = 0.5
-# Of the time of the CPUs, the part that must be idle or niced for the limit to grow.
+# Of the time of the CPUs, the part that must be spare for the limit to grow.
 MIN_SPARE_FRACTION = 0.1
-# Among the eight times of a CPU in /proc/stat: nice, idle and iowait. Stolen time is not spare.
-SPARE_FIELD_INDEXES = (1, 3, 4)
+# How much of each time in /proc/stat is spare: user, nice, system, idle, iowait, irq, softirq and
+# steal. The niced linters get the share of their session even on saturated CPUs.
+SPARE_WEIGHTS = (0, 0.4, 0, 1, 1, 0, 0, 0)
 # A tenth of the time after which a replica reports its disk as stalled.
 MAX_SYNC_SECONDS = 0.1
 
 
-def read_tick_counts(cpus: Collection[int]) -> tuple[int, int]:
+def read_tick_counts(cpus: Collection[int]) -> tuple[float, int]:
     """Returns the spare and the total time of `cpus` since the boot."""
     names = {f"cpu{cpu}" for cpu in cpus}
     rows = [list(map(int, fields[1:9]))
             for fields in map(str.split, Path("/proc/stat").read_text().splitlines())
             if fields[0] in names]
-    return (sum(row[index] for row in rows for index in SPARE_FIELD_INDEXES),
+    return (sum(count * weight for row in rows for count, weight in zip(row, SPARE_WEIGHTS)),
             sum(map(sum, rows)))
 
 
