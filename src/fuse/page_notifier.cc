@@ -256,15 +256,15 @@ Task<CallerSet::Outcome> PageNotifier::wait_for_lock_holders(
   while (!has_passed_lock()) {
     if (is_cancelled()) co_return Outcome::kCancelled;
     co_await file->changed.wait(runtime_.get_time() + kBlockedThreadInterval);
-    std::string stack;
-    const auto read_stack = [&] {
-      stack = read_thread_file(file->lock_passer_id, "stack");
+    bool is_blocked = false;
+    const auto inspect_passer = [&] {
+      const pid_t thread_id = file->lock_passer_id;
+      const std::optional<ThreadSample> sample = sample_thread(thread_id);
+      is_blocked = sample && !sample->is_runnable &&
+                   is_stack_at_inode_lock(read_thread_file(thread_id, "stack"));
     };
-    co_await runtime_.run_blocking(read_stack);
-    if (absl::StrContains(stack, "down_write") &&
-        absl::StrContains(stack, "removexattr")) {
-      co_return Outcome::kBlocked;
-    }
+    co_await runtime_.run_blocking(inspect_passer);
+    if (is_blocked) co_return Outcome::kBlocked;
   }
   co_return Outcome::kPassed;
 }

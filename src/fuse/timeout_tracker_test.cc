@@ -43,6 +43,21 @@ TEST(KernelStackTest, RunnableThreadMustHaveLeftTheLookup) {
   EXPECT_FALSE(is_stack_outside_lookup(""));
 }
 
+TEST(KernelStackTest, WaitForInodeLockNeedsNoFrameOfTheLock) {
+  const std::string call_frames =
+      "[<0>] vfs_removexattr+0x44/0x100\n"
+      "[<0>] path_removexattrat+0x1c5/0x2a0\n" +
+      kEntryFrames;
+  EXPECT_TRUE(is_stack_at_inode_lock(call_frames));
+  EXPECT_TRUE(is_stack_at_inode_lock(
+      "[<0>] rwsem_down_write_slowpath+0x25e/0x490\n" + call_frames));
+  EXPECT_FALSE(
+      is_stack_at_inode_lock("[<0>] request_wait_answer+0x14c/0x2a0 [fuse]\n"
+                             "[<0>] fuse_removexattr+0x6a/0x190 [fuse]\n" +
+                             call_frames));
+  EXPECT_FALSE(is_stack_at_inode_lock(""));
+}
+
 TEST(ProgressDetectorTest, SystemTimeCountsOnlyOutsideMemoryReclaim) {
   for (const bool is_reclaiming : {false, true}) {
     ProgressDetector detector;
