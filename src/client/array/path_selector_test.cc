@@ -68,6 +68,25 @@ TEST_F(PathSelectorTest, SaturatedArrayGetsFewDuplicates) {
   EXPECT_EQ(request_counts_["standby"], 1);
 }
 
+// The standby is not fast enough to win a race, which takes a factor of four.
+TEST_F(PathSelectorTest, BusyOwnerSharesItsReadsWithAStandby) {
+  delays_["owner"] = 900ms;
+  delays_["standby"] = 300ms;
+  const auto count_standby_requests = [this] {
+    request_counts_.clear();
+    for (int index = 0; index < 100; ++index) {
+      scheduler_.spawn(run_read());
+      simulation_.advance_clock(100ms);
+    }
+    return request_counts_["standby"];
+  };
+  EXPECT_GT(count_standby_requests(), 20);
+  EXPECT_GT(request_counts_["owner"], 20);
+  delays_["owner"] = 0s;
+  simulation_.advance_clock(3s);
+  EXPECT_EQ(count_standby_requests(), 0);
+}
+
 TEST_F(PathSelectorTest, AllReadsLeaveUnresponsiveOwner) {
   delays_["owner"] = 2s;
   for (int index = 0; index < 100; ++index) scheduler_.spawn(run_read());
