@@ -34,7 +34,9 @@ Duration PathSelector::Server::estimate_cost(bool is_owner,
   // Only a race tries an unknown standby.
   if (now >= reply_time + kLatencyLifetime)
     return is_owner ? Duration() : Duration::max();
-  if (!is_owner) return kStandbyDelay + kStandbyFactor * latency;
+  // Otherwise the readahead of every mount would move to one standby at once.
+  if (!is_owner)
+    return kStandbyDelay + kStandbyFactor * latency * (pending_count + 1);
   // The decay makes reads return to an owner that they have left.
   const double age =
       std::chrono::duration<double>(now - reply_time) / kLatencyHalfLife;
@@ -85,6 +87,7 @@ Task<PathSelector::Response> PathSelector::send_read(const proto::Lun& lun,
     const Duration age = now - std::exchange(start_time, now);
     read->tried_names.push_back(path->server_name());
     read->pending_names.insert(path->server_name());
+    ++servers_[path->server_name()].pending_count;
     scheduler_.spawn(is_race ? run_race(read, std::move(*path), name, age)
                              : run_attempt(read, std::move(*path)));
   }
@@ -160,6 +163,7 @@ Task<void> PathSelector::run_attempt(std::shared_ptr<Read> read,
   const bool is_unreachable =
       response.has_error() && is_transport_error(response.get_error());
   Server& server = servers_[name];
+  --server.pending_count;
   if (is_unreachable) {
     server.avoidance_expiry = now + kAvoidancePeriod;
   } else {

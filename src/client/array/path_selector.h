@@ -42,6 +42,7 @@ class PathSelector {
     TimePoint reply_time = TimePoint::min();
     // The moving average at `reply_time`.
     Duration latency{};
+    int pending_count = 0;
   };
 
   // Returns the best path of `lun` that `read` has not tried.

@@ -80,7 +80,7 @@ TEST_F(PathSelectorTest, BusyOwnerSharesItsReadsWithAStandby) {
     }
     return request_counts_["standby"];
   };
-  EXPECT_GT(count_standby_requests(), 20);
+  EXPECT_GT(count_standby_requests(), 10);
   EXPECT_GT(request_counts_["owner"], 20);
   delays_["owner"] = 0s;
   simulation_.advance_clock(3s);
