@@ -18,7 +18,9 @@ constexpr uint32_t kMinRegionMissCount = 5;
 constexpr int kMaxRegionSliceCount = 32;
 constexpr size_t kMaxQueueLength = 512;
 constexpr size_t kMaxIdleQueueLength = 64;
-// The requests in flight take about this long at most.
+// Each can take a disk as long as a chunk does.
+constexpr uint64_t kMaxShortRequestCount = 32;
+// The chunks in flight take about this long at most.
 constexpr double kMaxBacklogSeconds = 0.03;
 
 }  // namespace
@@ -117,14 +119,22 @@ bool Prefetcher::add_request(Request request) {
 
 void Prefetcher::start_requests() {
   const LatencyEstimator& estimator = extents_.get_estimator();
-  const uint64_t limit = std::clamp<uint64_t>(
-      static_cast<uint64_t>(estimator.get_rate() * kMaxBacklogSeconds), 1,
-      std::max<uint64_t>(memory_.get_limit() / 4, 1));
-  for (; !queue_.empty() && in_flight_weight_ < limit; queue_.pop_front()) {
+  const uint64_t max_size =
+      std::min(static_cast<uint64_t>(estimator.get_rate() * kMaxBacklogSeconds),
+               memory_.get_limit() / 4);
+  const uint64_t max_short_count = std::clamp<uint64_t>(
+      memory_.get_limit() / 8 / LatencyEstimator::kBulkSize, 1,
+      kMaxShortRequestCount);
+  const auto has_room = [&](const Request& request) {
+    return request.is_chunk
+               ? in_flight_chunk_count_ * ChunkCache::kChunkSize <= max_size
+               : in_flight_short_count_ < max_short_count;
+  };
+  for (; !queue_.empty() && has_room(queue_.front()); queue_.pop_front()) {
     start_request(std::move(queue_.front()));
   }
   if (estimator.get_bulk_request_count() > in_flight_chunk_count_) return;
-  for (; !idle_queue_.empty() && in_flight_weight_ < limit;
+  for (; !idle_queue_.empty() && has_room(idle_queue_.front());
        idle_queue_.pop_front()) {
     Request& request = idle_queue_.front();
     if (pending_keys_.emplace(get_extent_key(request.extent), request.start)
@@ -135,8 +145,7 @@ void Prefetcher::start_requests() {
 }
 
 void Prefetcher::start_request(Request request) {
-  in_flight_weight_ += request.get_weight();
-  if (request.is_chunk) ++in_flight_chunk_count_;
+  ++(request.is_chunk ? in_flight_chunk_count_ : in_flight_short_count_);
   MemoryBudget::Charge charge(memory_, TransferPool::is_pooled(request.size)
                                            ? TransferPool::kSlotSize
                                            : request.size);
@@ -163,8 +172,7 @@ Task<void> Prefetcher::run_request(Request request,
     if (request.is_chunk && !data.has_error()) chunks_.count_read(key);
   }
   pending_keys_.erase(key);
-  in_flight_weight_ -= request.get_weight();
-  if (request.is_chunk) --in_flight_chunk_count_;
+  --(request.is_chunk ? in_flight_chunk_count_ : in_flight_short_count_);
   start_requests();
 }
 

@@ -14,7 +14,7 @@ namespace arenafs {
 // journal/cold-reads.md.
 class Prefetcher {
  public:
-  // Its requests in flight take at most a quarter of `memory`, or one chunk.
+  // Its requests in flight are charged to `memory`.
   Prefetcher(Runtime& runtime, Membership& membership, ExtentReader& extents,
              ChunkCache& chunks, MemoryBudget& memory)
       : runtime_(runtime),
@@ -41,10 +41,6 @@ class Prefetcher {
     uint64_t start = 0;
     uint64_t size = 0;
     bool is_chunk = false;
-
-    // A short request counts for more than its bytes, because it can take a
-    // disk as long as a chunk does.
-    uint64_t get_weight() const { return std::max(size, 512 * kKiB); }
   };
 
   // Returns the chunks of [start, end) of `map` that are neither cached nor
@@ -66,7 +62,7 @@ class Prefetcher {
   std::deque<Request> idle_queue_;
   // The requests that are in `queue_` or in flight.
   absl::flat_hash_set<ChunkCache::Key> pending_keys_;
-  uint64_t in_flight_weight_ = 0;
+  uint64_t in_flight_short_count_ = 0;
   uint64_t in_flight_chunk_count_ = 0;
 };
 
