@@ -51,7 +51,7 @@ a cold job got 3,200 results and used 300 to 500. A bucket permits its whole inc
 ## Results
 
 Queries of a cold mount on a tree of 1,461 inodes: Python's standard library in a Git repository. Single runs; repetitions differed by at most 2.
-These programs were run after each change, but no rule was made for them.
+The rule for traversals was made with `find` and `ls -lR` in mind. No constant was tuned to these programs.
 
 | | 0.7.0 | Now | Speculative results; used |
 |---|--:|--:|--:|
@@ -101,4 +101,5 @@ The run with 685 ms coincided with the start of a lint run, and had the same cou
 ## Not done
 
 - A version that is younger than 0.5 s takes up to 12 queries, and an older new one takes two.
+- The first `stat` of an idle mount still takes one query per component with the library. The cause was not found.
 - Through FUSE, `stat` asks the leader about each hot directory on its path.
