@@ -115,6 +115,33 @@ TEST_F(StripingTest, SlowServerGetsFewerStripes) {
   EXPECT_LE(count_extents()[LunId{0}], 4);
 }
 
+TEST_F(StripingTest, SlowServerCausesNoEarlyPurgeOfTrash) {
+  scenario_.emplace(
+      ClusterOptions{.block_server_count = 4,
+                     .client_count = 1,
+                     .arena_size = 2 * kMiB,
+                     .arenas_per_lun = 32,
+                     .metadata_server = {.initial_trash_seconds = 3600}});
+  for (uint64_t rate = 0; const Node* server : scenario_->block_servers) {
+    scenario_->simulation.get_network().limit_bandwidth(server->name,
+                                                        rate += 2 * kMiB);
+  }
+  const uint64_t purge_count = get_counter("metadata_server.trash_purged");
+  // The files fill 85% of the volume.
+  for (int index = 0; index < 216; ++index) {
+    ASSERT_FALSE(
+        scenario_->publish(get_writer(), "f", kMiB - kBlockSize).has_error());
+    const Result<void> removed = scenario_->cluster.run_task(
+        get_writer(), get_writer().client->remove_entry(
+                          {.name = "f"}, /*is_directory=*/false));
+    ASSERT_FALSE(removed.has_error());
+  }
+  EXPECT_EQ(get_counter("metadata_server.trash_purged"), purge_count);
+  // The two fastest LUNs, of 64 MiB each, are over 90% full.
+  for (const LunId lun_id : {LunId{2}, LunId{3}})
+    EXPECT_GE(count_extents()[lun_id], 58);
+}
+
 TEST_F(StripingTest, OnlyStripesOfFailedServerAreSentAgain) {
   start_cluster();
   ASSERT_FALSE(scenario_->publish(get_writer(), "g", 2 * kMiB).has_error());

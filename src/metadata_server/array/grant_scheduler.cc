@@ -160,9 +160,6 @@ std::vector<metadata::LunSet> GrantScheduler::list_avoided_luns() const {
     if (scheduler_.get_time() < avoidance.expiry)
       sets.push_back(avoidance.luns);
   }
-  const metadata::LunSet slow_luns =
-      rates_.find_slow_luns(scheduler_.get_time());
-  if (slow_luns.any()) sets.push_back(slow_luns);
   return sets;
 }
 

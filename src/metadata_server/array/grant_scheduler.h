@@ -68,7 +68,7 @@ class GrantScheduler {
   void add_striping(proto::MutationResult& result,
                     uint64_t state_size_limit) const;
   // Returns each set of LUNs without which a writer has waited for space, and
-  // that writers still avoid, and the set of the slow LUNs.
+  // that writers still avoid.
   std::vector<metadata::LunSet> list_avoided_luns() const;
 
   // Whether no usable LUN has an unused byte. The trash may hold some.

@@ -15,9 +15,6 @@ constexpr double kMaxRatio = 10;
 // A LUN with twice the latency gets a quarter of the data. With a gain of 1,
 // its latency would have to stay higher.
 constexpr double kGain = 2;
-constexpr double kSlowRatio = 0.75;
-// A shorter delay must not cost entries of the trash.
-constexpr Duration kMinSlowDuration = 5s;
 
 }  // namespace
 
@@ -39,12 +36,6 @@ void LunRateTable::record_rates(const LunRates& rates, TimePoint now) {
                      kAveragingPeriod);
     average.log_ratio =
         std::lerp(average.get_log_ratio(now), std::log(ratio), weight);
-    if (average.log_ratio < std::log(kSlowRatio)) {
-      average.slow_duration +=
-          std::min<Duration>(now - average.update_time, 1s);
-    } else {
-      average.slow_duration = {};
-    }
     average.update_time = now;
   }
 }
@@ -60,18 +51,6 @@ LunRates LunRateTable::list_rates(TimePoint now) const {
     rate.set_percent(percent);
   }
   return rates;
-}
-
-metadata::LunSet LunRateTable::find_slow_luns(TimePoint now) const {
-  metadata::LunSet luns;
-  bool has_slow_lun = false;
-  for (const auto& [lun_id, average] : averages_) {
-    const double log_ratio = average.get_log_ratio(now);
-    if (log_ratio < 0) luns.set(to_integer(lun_id));
-    has_slow_lun |= log_ratio < std::log(kSlowRatio) &&
-                    average.slow_duration >= kMinSlowDuration;
-  }
-  return has_slow_lun ? luns : metadata::LunSet();
 }
 
 }  // namespace arenafs::metadata_server

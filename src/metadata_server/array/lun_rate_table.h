@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "base/identifiers.h"
 #include "base/units.h"
-#include "metadata/space.h"
 #include "protocol/mutation.pb.h"
 
 namespace arenafs::metadata_server {
@@ -17,16 +17,12 @@ class LunRateTable {
   void record_rates(const LunRates& rates, TimePoint now);
   // Returns the squares of the averages that are below 100 percent.
   LunRates list_rates(TimePoint now) const;
-  // Returns the LUNs below the median rate, if any has stayed below 3/4 of it.
-  metadata::LunSet find_slow_luns(TimePoint now) const;
 
  private:
   struct Average {
     // The logarithm of the ratio to the median server's rate.
     double log_ratio = 0;
     TimePoint update_time;
-    // For how long the reports have kept the average below 3/4.
-    Duration slow_duration{};
 
     double get_log_ratio(TimePoint now) const;
   };

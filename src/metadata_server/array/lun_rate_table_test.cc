@@ -23,28 +23,16 @@ class LunRateTableTest : public testing::Test {
   TimePoint now_{1h};
 };
 
-TEST_F(LunRateTableTest, SlowLunMakesEveryLunBelowMedianSlow) {
+TEST_F(LunRateTableTest, ListsSquaresOfRatesBelowMedian) {
   record_reports(100, {50, 90, 100, 130});
   const LunRates rates = table_.list_rates(now_);
   ASSERT_EQ(rates.size(), 2);
   EXPECT_NEAR(rates[0].percent(), 25, 2);
   EXPECT_NEAR(rates[1].percent(), 81, 2);
-  EXPECT_EQ(table_.find_slow_luns(now_), metadata::LunSet(0b11));
-}
-
-TEST_F(LunRateTableTest, SimilarLunsAreNotSlow) {
-  record_reports(100, {80, 90, 100, 130});
-  EXPECT_TRUE(table_.find_slow_luns(now_).none());
-}
-
-TEST_F(LunRateTableTest, ShortDelayMakesNoLunSlow) {
-  record_reports(30, {0, 100, 100});
-  EXPECT_TRUE(table_.find_slow_luns(now_).none());
 }
 
 TEST_F(LunRateTableTest, RatesExpireWithoutReports) {
   record_reports(100, {10, 100, 100});
-  EXPECT_TRUE(table_.find_slow_luns(now_ + 15min).none());
   EXPECT_TRUE(table_.list_rates(now_ + 1h).empty());
 }
 
