@@ -7,6 +7,6 @@ The faults had flipped two bits in the table of an extent of 16 bytes, and two i
 
 **Fix.** For a table of one entry, the search covers three bits. That takes at most 44,000 root checksums, of which one matches by chance with a probability of 10^-14.
 
-**Test.** `OwnershipTest.DamagedTableOfARecentExtentClosesNoLun`.
+**Test.** `OwnershipTest.DamagedTableOfARecentExtentClosesNoLun`. At `f992c7bb`, seed 28 ends with a read timeout on the closed LUN, and passes with only this fix added.
 
-**What remains.** Heavier damage to both parts looks the same as an outdated copy, so the LUN stays closed until the operator decides. The original seed no longer reproduces, so its cause is inferred.
+**What remains.** Heavier damage to both parts looks the same as an outdated copy, so the LUN stays closed until the operator decides. The cause in the first of those seeds is inferred, because it no longer reproduces.

@@ -55,20 +55,19 @@ With a read of a popular file of 12 MiB in each frame, and inputs that were writ
 | No trash | 68% |
 | Of the volume, with four times the grants | 25 to 34% |
 | Also of the LUNs above the median rate, with four times the grants | 37 to 40% |
-| **Also of the LUNs above the median rate** | 46 to 53%, before the condition of 5 s was added |
+| Also of the LUNs above the median rate | 46 to 53%, before the condition of 5 s was added |
 
-A fifth would leave the fast servers more room, but would end the trash on arrays that are 80% full. It was not built.
+That second reserve was removed before the release, because it [purged entries that the trash must keep](bug-slow-lun-purges-trash.md). Its removal costs a tenth of the frames beside a full trash.
 
 ## Costs
 
 - Up to 16 times the extents and flushes. The scrubber's queue of 65,536 new extents covers fewer bytes.
-- Beside a slow LUN, the trash is purged when the faster half is 90% full, although the volume is not.
 - A move away from a server that was only attested to be off withholds more arenas, because more have a grant.
 
 ## What stands in the way
 
 - The leader learns the rates only under load, and forgets them within minutes. Inputs that were written to an idle array lie evenly, so the slowest server bounds their cold reads. Nothing moves them later.
-- A full trash still costs a quarter of the rate on so uneven servers.
+- A full trash costs over a quarter of the rate on so uneven servers, because the fast ones have the least room.
 
 ## Wrong guesses
 
