@@ -14,6 +14,10 @@ namespace {
 constexpr uint64_t kBulkTransferSize = ServerConnections::kBulkTransferSize;
 // Bounds the descriptors that no request has needed yet.
 constexpr size_t kMaxPreconnectedServerCount = 256;
+// Each connection can start a thread for its name's lookup. On a starved
+// machine, hundreds at once would delay the renewal of the membership lease.
+constexpr size_t kPreconnectionBatchSize = 8;
+constexpr Duration kPreconnectionInterval = 5ms;
 constexpr Duration kProbeInterval = 100ms;
 // A probe only reads, so it cannot tell when a failing disk takes writes again.
 constexpr Duration kDiskErrorDelay = 5s;
@@ -410,17 +414,27 @@ ServerConnections& ArrayClient::get_owner_connections(ConnectionPool& pool,
 }
 
 void ArrayClient::connect_owners(ConnectionPool& pool, uint64_t transfer_size) {
-  if (std::exchange(transfer_size < kBulkTransferSize
-                        ? pool.has_small_connections
-                        : pool.has_bulk_connections,
-                    true)) {
-    return;
+  if (!std::exchange(transfer_size < kBulkTransferSize
+                         ? pool.has_small_connections
+                         : pool.has_bulk_connections,
+                     true)) {
+    runtime_.spawn(open_owner_connections(pool, transfer_size));
   }
-  std::set<std::string_view> server_names;
-  for (const auto& [lun_id, lun] : luns_) {
+}
+
+Task<void> ArrayClient::open_owner_connections(ConnectionPool& pool,
+                                               uint64_t transfer_size) {
+  std::set<std::string> server_names;
+  for (const LunId lun_id : list_luns()) {
     if (server_names.size() == kMaxPreconnectedServerCount) break;
-    if (!is_removed(lun_id) && server_names.insert(lun.server_name()).second)
-      get_owner_connections(pool, lun).connect(transfer_size);
+    const auto lun = luns_.find(lun_id);
+    if (lun == luns_.end() || is_removed(lun_id) ||
+        !server_names.insert(lun->second.server_name()).second) {
+      continue;
+    }
+    get_owner_connections(pool, lun->second).connect(transfer_size);
+    if (server_names.size() % kPreconnectionBatchSize == 0)
+      co_await runtime_.sleep_for(kPreconnectionInterval);
   }
 }
 

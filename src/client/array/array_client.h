@@ -147,6 +147,8 @@ class ArrayClient {
   // At the first transfer of its kind, starts to connect to every owner. Data
   // is spread over all of them, and a connection takes two round trips.
   void connect_owners(ConnectionPool& pool, uint64_t transfer_size);
+  Task<void> open_owner_connections(ConnectionPool& pool,
+                                    uint64_t transfer_size);
   Task<PathSelector::Response> send_read(Operation operation, LunId lun_id,
                                          const proto::BlockRequest& request);
   ProgressMonitor& get_monitor(LunId lun_id);
