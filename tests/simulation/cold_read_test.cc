@@ -53,6 +53,14 @@ class ColdReadTest : public testing::Test {
   uint64_t get_fetched_size() const {
     return (process_metrics.block_read_bytes.get_value() - start_size_) / 2;
   }
+  // Reads a new file of `size` bytes, and resets the counts.
+  void open_transfer_window(uint64_t size) {
+    const File file = create_file(size);
+    EXPECT_FALSE(
+        simulation_.run_task(reader_.process, run_.read_file(reader_, file))
+            .has_error());
+    reset_counts();
+  }
   void block_replies() { network_.block_link("block0", "mount1"); }
 
   ReadRun run_;
@@ -153,12 +161,7 @@ TEST_F(ColdReadTest, ShortReadDoesNotWaitForItsChunk) {
 
 TEST_F(ColdReadTest, FirstReadRequestsTheWholeFile) {
   const File file = create_file(12 * kMiB);
-  // Opens the transfer window.
-  const File first_file = create_file(16 * kMiB);
-  EXPECT_FALSE(
-      simulation_.run_task(reader_.process, run_.read_file(reader_, first_file))
-          .has_error());
-  reset_counts();
+  open_transfer_window(16 * kMiB);
   block_replies();
   start_read(file, {{0, kMiB}});
   simulation_.advance_clock(100ms);
@@ -168,12 +171,7 @@ TEST_F(ColdReadTest, FirstReadRequestsTheWholeFile) {
 TEST_F(ColdReadTest, ReadaheadIsPacedButContinuesBehindOverdueRequests) {
   const File file = create_file(32 * kMiB);
   network_.limit_bandwidth("mount1", 100 * kMiB);
-  // Opens the transfer window.
-  const File first_file = create_file(64 * kMiB);
-  EXPECT_FALSE(
-      simulation_.run_task(reader_.process, run_.read_file(reader_, first_file))
-          .has_error());
-  reset_counts();
+  open_transfer_window(64 * kMiB);
   block_replies();
   start_read(file, {{0, kMiB}});
   simulation_.advance_clock(100ms);

@@ -60,6 +60,13 @@ class CoreTest : public testing::Test {
     members_[index].disk = std::move(disk);
     start_member(index);
   }
+  // Member 0 leads, and member 1 restarts from `old_disk`.
+  void isolate_leader_and_restart_followers(const StoredState& old_disk) {
+    members_[0].is_connected = false;
+    members_[2].is_connected = true;
+    roll_back_member(1, old_disk);
+    start_member(2);
+  }
 
   uint64_t propose_command(size_t index) {
     Leadership& leadership = *members_[index].core->get_leadership();
@@ -467,10 +474,7 @@ TEST_F(CoreTest, LateRaiseDoesNotCommitForDeposedLeader) {
   ASSERT_EQ(members_[0].held_requests.size(), 1);
 
   // Both followers restart, so they elect a leader before member 0 steps down.
-  members_[0].is_connected = false;
-  members_[2].is_connected = true;
-  roll_back_member(1, old_disk);
-  start_member(2);
+  isolate_leader_and_restart_followers(old_disk);
   advance_time(200ms);
   ASSERT_TRUE(find_connected_leader());
   ASSERT_TRUE(members_[0].is_leader());
@@ -506,10 +510,7 @@ TEST_F(CoreTest, LateRaiseThatReloadsFindsTheClaim) {
   const uint64_t index = propose_command(0);
   ASSERT_TRUE(members_[0].held_requests.at(0).must_reload);
 
-  members_[0].is_connected = false;
-  members_[2].is_connected = true;
-  roll_back_member(1, old_disk);
-  start_member(2);
+  isolate_leader_and_restart_followers(old_disk);
   advance_time(200ms);
   ASSERT_TRUE(find_connected_leader());
   release_watermark_requests(members_[0]);
@@ -525,10 +526,7 @@ TEST_F(CoreTest, ClaimAfterAReadReloadsAndFindsTheRaise) {
   members_[0].holds_watermark_requests = true;
   propose_command(0);
 
-  members_[0].is_connected = false;
-  members_[2].is_connected = true;
-  roll_back_member(1, old_disk);
-  start_member(2);
+  isolate_leader_and_restart_followers(old_disk);
   filter_ = [](size_t sender_index, const PeerRequest&) {
     return sender_index == 1;
   };
