@@ -218,12 +218,17 @@ bool EventLoop::poll() {
     set_standby_events(EPOLL_CTL_MOD, 0);
   }
   if (is_poller_notified_) is_poller_notified_ = false;
-  const TimePoint spin_deadline = get_spin_deadline();
+  const bool must_repeat = poll_hook_ && poll_hook_();
+  TimePoint spin_deadline = get_spin_deadline();
+  if (must_repeat) spin_deadline = TimePoint::min();
   std::array<epoll_event, 64> events;
-  const bool may_sleep = is_waiting_only_for_events();
+  const bool may_sleep = !must_repeat && is_waiting_only_for_events();
+  const bool must_yield = must_repeat && !runtime_.has_ready_task();
   const int64_t event_count = call_system(CallDuration::kShort, [&] {
     drain_queued_calls();
-    return wait_for_events(events, spin_deadline, may_sleep);
+    const int count = wait_for_events(events, spin_deadline, may_sleep);
+    if (count == 0 && must_yield) std::this_thread::yield();
+    return count;
   });
   CHECK(event_count >= 0, "epoll_wait: {}", describe_errno(-event_count));
   resume_completed_calls();
@@ -239,7 +244,8 @@ bool EventLoop::poll() {
   }
   // After the events, so that a reply wins over a simultaneous timeout.
   runtime_.fire_timers(now);
-  return event_count > 0 || is_poller_notified_ || calls_.get_size() > 0;
+  return event_count > 0 || must_repeat || is_poller_notified_ ||
+         calls_.get_size() > 0;
 }
 
 TimePoint EventLoop::get_spin_deadline() {

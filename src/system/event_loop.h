@@ -5,6 +5,7 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -139,6 +140,12 @@ class EventLoop {
   Result<std::unique_ptr<WatchedDescriptor>> watch(
       Descriptor descriptor, Trigger trigger = Trigger::kEdge);
 
+  // The poller calls `hook` with the lock before each poll, and does not sleep
+  // while it returns true. An empty function removes it.
+  void set_poll_hook(std::function<bool()> hook) {
+    poll_hook_ = std::move(hook);
+  }
+
   Scheduler& get_scheduler();
   CpuLoad& get_cpu_load() { return cpu_load_; }
 
@@ -239,6 +246,7 @@ class EventLoop {
   // An event can arrive after its descriptor is closed, so it carries an ID.
   absl::flat_hash_map<uint64_t, WatchedDescriptor*> watched_descriptors_;
   uint64_t last_watch_id_ = kTimerEventId;
+  std::function<bool()> poll_hook_;
   std::vector<std::thread> threads_;
   // The next thread that retires joins it, or else run() does.
   std::thread retired_thread_;

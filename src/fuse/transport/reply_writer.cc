@@ -1,6 +1,7 @@
 #include "fuse/transport/reply_writer.h"
 
 #include <algorithm>
+#include <bit>
 #include <system_error>
 
 #include "base/counter.h"
@@ -11,9 +12,6 @@ namespace {
 // Requests with shorter intervals form a burst.
 constexpr Duration kMaxBurstInterval = 300us;
 constexpr uint64_t kMinBurstLength = 3;
-// This many consecutive replies without a task are a walk through origins.
-constexpr uint64_t kMinWalkLength = 6;
-constexpr uint64_t kWalkCredit = 64;
 // Covers the context switch from the caller, which may just have begun.
 constexpr Duration kTakeTimeout = 24us;
 // Also covers the turn of another caller on that CPU.
@@ -32,9 +30,6 @@ constexpr Duration kMaxBackoff = 250ms;
 constexpr Duration kWatchInterval = 2ms;
 // After this time without a request, another caller may take the entry.
 constexpr Duration kCallerTimeout = 10ms;
-
-// The request whose `dispatch` runs on this thread. Its reply resets it.
-thread_local uint64_t dispatched_request_id = 0;
 
 // The frequent requests that the mount can answer from memory.
 bool is_forwardable_request(uint32_t opcode) {
@@ -97,49 +92,40 @@ bool ReplyWriter::is_forwarding_reply(pid_t thread_id) const {
   });
 }
 
-void ReplyWriter::dispatch_request(fuse_in_header request, CpuLoad& load,
-                                   absl::FunctionRef<void()> dispatch) {
-  Caller* caller = observe_request(request, load);
-  dispatched_request_id = request.unique;
-  dispatch();
-  const bool is_answered = std::exchange(dispatched_request_id, 0) == 0;
-  if (caller == nullptr) return;
-  caller->walk_length = is_answered ? caller->walk_length + 1 : 0;
-  if (caller->walk_length >= kMinWalkLength) {
-    caller->walk_credit = kWalkCredit;
-  } else if (caller->walk_credit > 0) {
-    --caller->walk_credit;
-  }
+bool ReplyWriter::has_reply_thread(pid_t thread_id) const {
+  return std::ranges::any_of(callers_, [&](const Caller& caller) {
+    return caller.thread_id == thread_id && caller.thread &&
+           caller.thread->is_active();
+  });
 }
 
-ReplyWriter::Caller* ReplyWriter::observe_request(const fuse_in_header& request,
-                                                  CpuLoad& load) {
+void ReplyWriter::observe_request(const fuse_in_header& request,
+                                  CpuLoad& load) {
   // The ID is zero for a request without a caller.
   if (device_descriptor_ < 0 || request.pid == 0 ||
       !is_forwardable_request(request.opcode)) {
-    return nullptr;
+    return;
   }
   const TimePoint now = scheduler_.get_time();
   Caller* caller = find_caller(static_cast<pid_t>(request.pid), now);
-  if (caller == nullptr) return nullptr;
+  if (caller == nullptr) return;
   const Duration interval = now - std::exchange(caller->request_time, now);
   caller->burst_length =
       interval < kMaxBurstInterval ? caller->burst_length + 1 : 1;
   const bool is_busy = load.is_busy(now);
-  if ((is_busy && (caller->walk_credit == 0 || !may_share_cpus(load, now))) ||
+  if ((is_busy && !may_share_cpus(load, now)) ||
       !update_backoff(*caller, now)) {
-    return caller;
+    return;
   }
   if (!caller->thread || !caller->thread->is_active()) {
     if (caller->burst_length < kMinBurstLength || !start_thread(*caller))
-      return caller;
+      return;
     caller->benefit -= kActivationCost;
     caller->should_activate = true;
   }
   caller->thread->set_sharing_cpu(is_busy);
   caller->request = {.id = request.unique, .opcode = request.opcode};
   if (!std::exchange(is_watching_, true)) scheduler_.spawn(watch_threads());
-  return caller;
 }
 
 // The load counts the reply threads of every mount. So it decides only when
@@ -155,9 +141,6 @@ bool ReplyWriter::may_share_cpus(CpuLoad& load, TimePoint now) {
 ssize_t ReplyWriter::write_reply(int device_descriptor,
                                  std::span<const iovec> reply) {
   const auto& header = *static_cast<const fuse_out_header*>(reply[0].iov_base);
-  const bool is_dispatched =
-      header.unique != 0 && header.unique == dispatched_request_id;
-  if (is_dispatched) dispatched_request_id = 0;
   ForwardableRequest request{};
   const auto caller =
       std::find_if(callers_.begin(), callers_.end(), [&](const Caller& entry) {
@@ -168,7 +151,7 @@ ssize_t ReplyWriter::write_reply(int device_descriptor,
   const bool has_thread = caller != callers_.end();
   if (has_thread && header.len <= ReplyThread::kMaxReplySize &&
       !has_timeout(request.opcode, reply) && caller->thread->is_active() &&
-      forward_reply(*caller, is_dispatched, reply)) {
+      forward_reply(*caller, reply)) {
     return header.len;
   }
   const ssize_t size =
@@ -180,8 +163,7 @@ ssize_t ReplyWriter::write_reply(int device_descriptor,
   return size;
 }
 
-bool ReplyWriter::forward_reply(Caller& caller, bool is_dispatched,
-                                std::span<const iovec> reply) {
+bool ReplyWriter::forward_reply(Caller& caller, std::span<const iovec> reply) {
   ReplyThread& thread = *caller.thread;
   if (!thread.post_reply(reply)) {
     add_benefit(caller, -kMissCost);
@@ -190,7 +172,7 @@ bool ReplyWriter::forward_reply(Caller& caller, bool is_dispatched,
   const bool is_sharing = thread.is_sharing_cpu();
   const TimePoint deadline =
       scheduler_.get_time() + (is_sharing ? kSharedTakeTimeout : kTakeTimeout);
-  if (is_sharing && is_dispatched) {
+  if (settler_id_ == std::this_thread::get_id()) {
     caller.take_deadline = deadline;
     unsettled_mask_ |= 1U << (&caller - callers_.data());
   } else {
@@ -199,18 +181,16 @@ bool ReplyWriter::forward_reply(Caller& caller, bool is_dispatched,
   return true;
 }
 
-void ReplyWriter::settle_replies(absl::FunctionRef<bool()> has_other_work) {
-  while (true) {
-    for (size_t index = 0; index < callers_.size(); ++index) {
-      Caller& caller = callers_[index];
-      if ((unsettled_mask_ >> index & 1) != 0 &&
-          try_settle_reply(caller, caller.take_deadline)) {
-        unsettled_mask_ &= ~(1U << index);
-      }
-    }
-    if (unsettled_mask_ == 0 || has_other_work()) return;
-    std::this_thread::yield();
+bool ReplyWriter::settle_replies() {
+  if (settler_id_ != std::this_thread::get_id())
+    settler_id_ = std::this_thread::get_id();
+  for (uint32_t mask = unsettled_mask_; mask != 0; mask &= mask - 1) {
+    const int index = std::countr_zero(mask);
+    Caller& caller = callers_[index];
+    if (try_settle_reply(caller, caller.take_deadline))
+      unsettled_mask_ &= ~(1U << index);
   }
+  return unsettled_mask_ != 0;
 }
 
 bool ReplyWriter::try_settle_reply(Caller& caller, TimePoint take_deadline) {
@@ -242,10 +222,7 @@ ReplyWriter::Caller* ReplyWriter::find_caller(pid_t thread_id, TimePoint now) {
       unused = &caller;
     }
   }
-  if (unused != nullptr) {
-    unused->thread_id = thread_id;
-    unused->walk_length = unused->walk_credit = 0;
-  }
+  if (unused != nullptr) unused->thread_id = thread_id;
   return unused;
 }
 

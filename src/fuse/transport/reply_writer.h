@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
 #include <linux/fuse.h>
 
 #include <array>
@@ -14,9 +13,8 @@
 namespace arenafs::fuse {
 
 // Writes replies to the FUSE device. A caller whose requests follow each other
-// closely gets a ReplyThread, for as long as that succeeds. On a busy machine
-// only a caller that walks through origins does: other workloads lose there.
-// See journal/plain-mount-walks.md.
+// closely gets a ReplyThread, for as long as that succeeds. See
+// journal/reply-threads-for-all-callers.md.
 //
 // A forwarded reply can reach the kernel after write_reply() has returned,
 // which is equivalent to a caller that is slow to wake. Replies that carry a
@@ -35,16 +33,16 @@ class ReplyWriter {
   // Whether a reply to `thread_id` can still be on its way to the kernel.
   bool is_forwarding_reply(pid_t thread_id) const;
 
-  // Calls `dispatch`, which starts the handler of `request`. One task makes all
-  // these calls, and those of settle_replies().
-  void dispatch_request(fuse_in_header request, CpuLoad& load,
-                        absl::FunctionRef<void()> dispatch);
-  // Whether a reply from within `dispatch` may still wait for its thread.
-  bool has_unsettled_replies() const { return unsettled_mask_ != 0; }
-  // Returns when that thread has taken each, or this call has written it. If
-  // `has_other_work`, it returns at once, and must be repeated after that work.
-  // Needs no lock.
-  void settle_replies(absl::FunctionRef<bool()> has_other_work);
+  // If so, a short reply should be written at once and not by a helper thread,
+  // which would have to wait until the reply thread has taken it.
+  bool has_reply_thread(pid_t thread_id) const;
+
+  // Call it before the handler of `request` starts.
+  void observe_request(const fuse_in_header& request, CpuLoad& load);
+  // Writes each posted reply that its thread has not taken in time. Returns
+  // true if the call must be repeated. The thread that has called it last
+  // posts its replies without a wait, so it must call it again afterwards.
+  bool settle_replies();
   // Returns what writev(2) returns. Thread-safe.
   ssize_t write_reply(int device_descriptor, std::span<const iovec> reply);
 
@@ -68,22 +66,15 @@ class ReplyWriter {
 
     TimePoint request_time;
     uint64_t burst_length = 0;
-    // The consecutive requests that `dispatch` has answered itself.
-    uint64_t walk_length = 0;
-    // For this many more requests, the caller counts as walking.
-    uint64_t walk_credit = 0;
     // Of the unsettled reply.
-    TimePoint take_deadline;
+    std::atomic<TimePoint> take_deadline;
     TimePoint backoff_end_time;
     Duration backoff{};
   };
 
-  // Returns null if the request's reply is never forwarded.
-  Caller* observe_request(const fuse_in_header& request, CpuLoad& load);
   bool may_share_cpus(CpuLoad& load, TimePoint now);
   // Returns false if the sender must write the reply.
-  bool forward_reply(Caller& caller, bool is_dispatched,
-                     std::span<const iovec> reply);
+  bool forward_reply(Caller& caller, std::span<const iovec> reply);
   // Returns false while the posted reply can still be taken.
   bool try_settle_reply(Caller& caller, TimePoint take_deadline);
   void add_benefit(Caller& caller, int64_t benefit);
@@ -99,7 +90,9 @@ class ReplyWriter {
   int device_descriptor_ = -1;
   bool is_watching_ = false;
   // Has a bit for each of `callers_` with an unsettled reply.
-  uint32_t unsettled_mask_ = 0;
+  std::atomic<uint32_t> unsettled_mask_ = 0;
+  // The last caller of settle_replies().
+  std::atomic<std::thread::id> settler_id_;
   // As Caller::benefit, for all threads while they share CPUs.
   std::atomic<int64_t> shared_benefit_ = 0;
   std::array<Caller, kMaxCallerCount> callers_;

@@ -65,8 +65,8 @@ enum class Load { kIdle, kBusy, kOverloaded };
 
 struct Traffic {
   Load load = Load::kIdle;
-  // The reply is written within the dispatch, as for an origin.
-  bool is_walk = false;
+  // The sender calls settle_replies(), as the poller does.
+  bool is_poller = false;
   uint32_t timeout_ns = 0;
 };
 
@@ -102,19 +102,14 @@ Task<uint64_t> send_replies(Runtime& runtime, ReplyWriter& writer,
     const std::array<iovec, 2> vectors{
         {{&reply.header, sizeof(reply.header)},
          {&reply.attributes, sizeof(reply.attributes)}}};
-    const auto write_reply = [&] {
-      EXPECT_EQ(writer.write_reply(caller.get_device(), vectors),
-                sizeof(Reply));
-    };
-    writer.dispatch_request({.opcode = FUSE_GETATTR,
-                             .unique = request_id,
-                             .pid = static_cast<uint32_t>(caller.thread_id)},
-                            load, [&] {
-                              if (traffic.is_walk) write_reply();
-                            });
-    if (!traffic.is_walk) write_reply();
+    writer.observe_request({.opcode = FUSE_GETATTR,
+                            .unique = request_id,
+                            .pid = static_cast<uint32_t>(caller.thread_id)},
+                           load);
+    EXPECT_EQ(writer.write_reply(caller.get_device(), vectors), sizeof(Reply));
     // Half of the replies are left to their thread or to its watch.
-    writer.settle_replies([&] { return request_id % 2 == 0; });
+    while (traffic.is_poller && request_id % 2 == 1 && writer.settle_replies())
+      std::this_thread::yield();
     do {
       co_await runtime.yield();
     } while (caller.reply_count < request_id &&
@@ -149,19 +144,21 @@ TEST(ReplyWriterTest, ReplyWithTimeoutIsWrittenByItsSender) {
   EXPECT_EQ(count_forwarded_replies({.timeout_ns = 1}), 0U);
 }
 
-TEST(ReplyWriterTest, EachReplyOfAWalkArrivesOnceOnABusyMachine) {
-  if (count_forwarded_replies({.load = Load::kBusy, .is_walk = true}) == 0) {
+TEST(ReplyWriterTest, EachReplyOfThePollerArrivesOnceOnABusyMachine) {
+  if (count_forwarded_replies({.load = Load::kBusy, .is_poller = true}) == 0) {
     GTEST_SKIP() << "forwarding needs CAP_SYS_NICE and two idle CPUs";
   }
 }
 
-TEST(ReplyWriterTest, OtherRepliesAreNotForwardedOnABusyMachine) {
-  EXPECT_EQ(count_forwarded_replies({.load = Load::kBusy}), 0U);
+TEST(ReplyWriterTest, EachReplyOfAHelperArrivesOnceOnABusyMachine) {
+  if (count_forwarded_replies({.load = Load::kBusy}) == 0) {
+    GTEST_SKIP() << "forwarding needs CAP_SYS_NICE and two idle CPUs";
+  }
 }
 
 TEST(ReplyWriterTest, NoReplyIsForwardedWithoutASpareCpu) {
   EXPECT_EQ(
-      count_forwarded_replies({.load = Load::kOverloaded, .is_walk = true}),
+      count_forwarded_replies({.load = Load::kOverloaded, .is_poller = true}),
       0U);
 }
 
@@ -178,7 +175,7 @@ TEST(ReplyWriterTest, RepliesArriveWhileOtherThreadsPreemptTheReplyThread) {
     });
   }
   count_forwarded_replies({});
-  count_forwarded_replies({.load = Load::kBusy, .is_walk = true});
+  count_forwarded_replies({.load = Load::kBusy, .is_poller = true});
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "fuse/transport/request_reader.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <poll.h>
@@ -62,6 +63,8 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
     if (device_) device_->input.set_ready();
   });
   CO_RETURN_IF_ERROR(watch_device(session));
+  loop_.set_poll_hook([this] { return replies_.settle_replies(); });
+  const absl::Cleanup hook_remover = [this] { loop_.set_poll_hook({}); };
   int64_t size = 0;
   // libfuse exits the session if it refuses the INIT request.
   while (!is_stopping_ && fuse_session_exited(session) == 0) {
@@ -98,9 +101,8 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
       const bool must_wait = header.opcode == FUSE_WRITE &&
                              (!write_budget_.can_deduct() || !spool_.empty());
       if (!must_wait) {
-        replies_.dispatch_request(header, loop_.get_cpu_load(), [&] {
-          dispatch_request(session, std::move(buffer), size);
-        });
+        replies_.observe_request(header, loop_.get_cpu_load());
+        dispatch_request(session, std::move(buffer), size);
       } else if (!spool_write(session, bytes.first(size))) {
         CO_RETURN_IF_ERROR(
             co_await wait_for_write_memory(session, kNoDeadline));
@@ -108,11 +110,6 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
       }
     }
     buffer = {};
-    if (replies_.has_unsettled_replies()) {
-      loop_.call_unlocked(CallDuration::kShort, [&] {
-        replies_.settle_replies([&] { return has_queued_request(session); });
-      });
-    }
     is_reading_ = false;
     if (gate_.has_due_request()) continue;
     if (spool_start_time_ && !has_queued_request(session)) {
