@@ -24,7 +24,7 @@ Requests per operation, on 2 mounts. They include the publications.
 | With the library | Before | After |
 |---|--:|--:|
 | `studio-job-start`: READ | 260 | 138 |
-| `studio-job-start`: GETATTR for the buffer | 92 | 0 |
+| `studio-job-start`: GETATTR | 478 | 395 |
 | `studio-farm`: READ | 1,053 | 343 |
 | `studio-farm`: WRITE | 1,970 | 181 |
 
