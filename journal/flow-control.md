@@ -96,4 +96,4 @@ With both, the tests of writes, fairness and playback hold in seeds 1 to 30: 18.
 
 **Open:** `ReadersKeepGoodput/Link` now has a short read of 3.8 to 4.2 s in 7 of 30 seeds, against 0 of 26 before. It follows how the input file lies on the servers; the mechanism is unknown.
 Neither the timing of probes, the choice of a connection nor the rank of short ranges changes it. Applying the bound only from eight extents on fixed four of four such seeds,
-but `WritesLeaveSlowServer/Link` fell to 24.3 MiB/s. Also applying it whenever the window is below its initial size was not run.
+but `WritesLeaveSlowServer/Link` fell to 24.3 MiB/s. Also applying it whenever the window is below its initial size was not run. The cause was [found later](bug-short-read-waits-for-chunk.md).
