@@ -233,6 +233,9 @@ class SmallFileReadTest : public ColdReadTest {
     while (files.size() < 32)
       files.push_back(run_.create_file(writer_, 48 * kKiB, directory_id));
     simulation_.advance_clock(30s);
+    // Renews the idle mount's cache lease, without which it keeps no listing.
+    reader_.client.has_cache_lease();
+    simulation_.advance_clock(100ms);
     EXPECT_FALSE(simulation_
                      .run_task(reader_.process,
                                reader_.client.list_directory(directory_id, 0))
