@@ -134,3 +134,17 @@ A second reader has checked both.
 |---|---|
 | `SlowOwnerIsAvoidedTemporarily` | A read races after 150 ms instead of 500, and the test expects that within 50 ms instead of 100 |
 | The simulation's comparison of snapshots | It ignores `data_version` once `lun remove` has moved an extent, which changes that field. Runs without a move still compare it |
+
+## Changes for 0.8.0
+
+A second reader, who wrote none of them, has compared each with its predecessor.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `power_loss_during_lun_move_blocks_elections` | It waits for the new block server, and its deadlines of 20 and 25 s are the harness's 150 s | As strict for its bug, in which no leader is ever elected. An election that takes 25 to 150 s now passes, and no promise has that limit |
+| Seven set-up waits in `tests/cases` | The harness's timeout replaces 20 to 40 s | As strict: no `assert_correct` depends on them |
+| `cache_mappings_stall_daemon` | Another mount makes a commit after each reader's start and exit | As strict: those are outside the measured interval |
+| `NetworkCorruptionIsNotReportedAsDamage` | Each read starts with a live member, and its file is published just before | Stricter: more reads meet a flipped bit, with the same seeds, probability and assertions |
+| `RecallIsSentBeforeTheCommitAndRepeatedAtTheApply` | The key that is leased between the proposal and the apply is the directory's | As strict: it still requires both recalls, and now also that the first key gets no lease meanwhile |
+| `AbandonedHoleHidesNoLaterWrite` | It runs under `rules_version` 6 | As strict: `WriteErasesAnAbandonedHoleInSteps` has the same assertions for version 7 |
+| `recovery.pml` | Removing `WATERMARK_CHECK` also removes the comparison after a claim | As strict: the properties are unchanged, and each of the two new defences must be necessary. It no longer shows that the first comparison alone is necessary, which is not the case any more |
