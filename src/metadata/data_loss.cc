@@ -16,6 +16,7 @@ namespace {
 // A crashed member never reports, so its files keep these ranges, and each of
 // their commits parses them.
 constexpr int kMaxUnwrittenRangeCount = 128;
+constexpr int kMaxUnnotifiedMemberCount = 256;
 
 proto::DataLossRecord load_record(const State& state, InodeId inode_id) {
   proto::DataLossRecord record;
@@ -25,7 +26,8 @@ proto::DataLossRecord load_record(const State& state, InodeId inode_id) {
 }
 
 void store_record(State& state, InodeId inode_id,
-                  const proto::DataLossRecord& record) {
+                  proto::DataLossRecord& record) {
+  if (record.missing_ranges().empty()) record.clear_unnotified_member_names();
   if (record.missing_ranges().empty() && record.unwritten_ranges().empty()) {
     state.data_losses.erase_row(inode_id);
   } else {
@@ -147,13 +149,16 @@ void record_data_loss(Context& context, const proto::ReportDataLoss& report) {
   const bool has_later_write =
       get_write_version(inode) > report.write_version();
   proto::DataLossRecord record = load_record(state, inode_id);
+  auto& names = *record.mutable_unnotified_member_names();
+  // Unlike the generation, the name survives a fence.
+  const std::string& sender_name = state.members.get_row(context.sender).name;
+  const auto sender_entry = std::find(names.begin(), names.end(), sender_name);
   if (report.is_writer_notified()) {
     // The mark can be that of a later loss. A cleared one stays cleared.
-    if (has_later_write &&
-        (record.missing_ranges().empty() ||
-         record.reported_write_version() > report.write_version())) {
-      return;
-    }
+    if (has_later_write && record.missing_ranges().empty()) return;
+    if (sender_entry != names.end()) names.erase(sender_entry);
+    store_record(state, inode_id, record);
+    if (!names.empty()) return;
   } else {
     RangeSet ranges = list_missing_ranges(record, report, has_later_write);
     if (has_later_write && ranges.empty()) return;
@@ -162,8 +167,8 @@ void record_data_loss(Context& context, const proto::ReportDataLoss& report) {
         ranges.insert(range.address(), range.length());
     }
     *record.mutable_missing_ranges() = serialize_file_ranges(ranges);
-    record.set_reported_write_version(
-        std::max(record.reported_write_version(), report.write_version()));
+    if (sender_entry == names.end() && names.size() < kMaxUnnotifiedMemberCount)
+      record.add_unnotified_member_names(sender_name);
     store_record(state, inode_id, record);
     set_file_flag(inode, FileFlag::kDataLoss, true);
   }

@@ -1,7 +1,8 @@
 // The mark of a file that lacks data which a member had accepted. It keeps
 // every member from publishing the file until that is repaired: by a
 // truncation, by an append, by writes to all dropped ranges, or by any write
-// after the writer was notified. See "Dropped data" in docs/promises.md.
+// after the writers of all affected mounts were notified. See "Dropped data" in
+// docs/promises.md.
 //
 // A report can arrive after other members' writes, so the store tracks the
 // writes to a file from the moment at which it takes a lease away.

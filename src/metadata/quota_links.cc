@@ -89,14 +89,23 @@ LinkCountMap count_by_file(const State& state, InodeId root_id,
   return counts;
 }
 
+// Returns the rows that count_by_file() visits. Each other inode has one name.
+uint64_t count_hard_link_names(const State& state) {
+  const DirectoryRow* root = state.directories.find_row(kRootInodeId);
+  const uint64_t name_count = state.entries.get_rows().size();
+  const uint64_t inode_count =
+      root == nullptr ? 0 : root->totals.get_inode_count();
+  return state.charged_directories.get_rows().size() + name_count -
+         std::min(name_count, inode_count);
+}
+
 // Returns the files with several links that have a name below `root_id`, or
 // only some if `budget` runs out.
 LinkCountMap count_links(const State& state, InodeId root_id,
                          RowBudget& budget) {
   const DirectoryRow* root = state.directories.find_row(root_id);
   if (root == nullptr) return {};
-  return root->totals.get_inode_count() <
-                 state.charged_directories.get_rows().size()
+  return root->totals.get_inode_count() < count_hard_link_names(state)
              ? count_by_subtree(state, root_id, budget)
              : count_by_file(state, root_id, budget);
 }

@@ -186,6 +186,10 @@ Task<Result<void>> check_truncation(ClientComponents& client,
     }
     if (state.has_loss_since(handle->open_cursor)) co_return {};
   }
+  // Only the store knows whether pending writes repair the file. If they are
+  // dropped, read_loss() returns that.
+  if (loss->is_written_again)
+    std::ignore = co_await client.commit_pending_writes(operation, inode_id);
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
                       co_await client.read_attributes(operation, inode_id));
   CO_ASSIGN_OR_RETURN(loss, co_await read_loss(client, operation, inode_id));

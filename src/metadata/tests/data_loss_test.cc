@@ -134,6 +134,22 @@ TEST_F(DataLossTest, AnyWriteAfterTheNotificationRepairsTheFile) {
   EXPECT_FALSE(has_data_loss());
 }
 
+TEST_F(DataLossTest, NotificationCoversOnlyItsOwnMountsLoss) {
+  fence_first_member();
+  report_loss();
+  write_range(0, 1);
+  for (const std::string options : {"dropped_ranges {address: 250 length: 1}",
+                                    "is_writer_notified: true"}) {
+    get_result("report_data_loss {inode_id: $ write_version: $ $}",
+               file.inode_id, file.lease_epoch, options);
+  }
+  write_range(250, 1);
+  EXPECT_TRUE(has_data_loss());
+  report_loss("is_writer_notified: true");
+  write_range(0, 1);
+  EXPECT_FALSE(has_data_loss());
+}
+
 TEST_F(DataLossTest, RangesAreBoundedAndEndWithTheInode) {
   auto mutation = parse_message<proto::Mutation>(
       "report_data_loss {inode_id: $ write_version: $}", file.inode_id,

@@ -1,3 +1,4 @@
+#include "metadata/quota_links.h"
 #include "metadata/quotas.h"
 #include "metadata/tests/fixture.h"
 
@@ -54,6 +55,22 @@ TEST_F(QuotaTest, RenameOverTheRowBudgetIsRefusedWithoutAChange) {
   rules_version = 6;
   EXPECT_EQ(rename_entry(outermost_id, "shot", show, "shot"), kSuccess);
   EXPECT_EQ(rename_entry(show, "shot", innermost_id, "shot"), kSuccess);
+}
+
+TEST_F(QuotaTest, RenameOfASmallDirectoryVisitsNoLinksElsewhere) {
+  constexpr int kLinkCount = 100;
+  ASSERT_EQ(set_quota(other, "byte_limit: 1"), kSuccess);
+  create_inode(shot, "frame");
+  const uint64_t linked_id = create_inode(show, "linked");
+  for (int index = 0; index < kLinkCount; ++index)
+    ASSERT_EQ(link_inode(linked_id, show, std::to_string(index)), kSuccess);
+  const Transfer transfer{.inode_id = InodeId{shot},
+                          .totals = {.directory_count = 1},
+                          .old_parent_id = InodeId{show},
+                          .new_parent_id = InodeId{other}};
+  RowBudget budget(kLinkCount / 2);
+  plan_link_changes(get_state(), {transfer}, budget);
+  EXPECT_FALSE(budget.is_exhausted());
 }
 
 TEST_F(QuotaTest, CommitIsAcceptedAndReportsTheTightestLimit) {
