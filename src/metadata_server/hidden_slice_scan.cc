@@ -14,7 +14,8 @@ constexpr Duration kStepInterval = 25ms;
 struct ScanResult {
   // Where to continue. Zero at the end of a pass.
   InodeId inode_id{};
-  // Whether that inode has hidden slices that no member is erasing.
+  // Whether that inode has hidden slices. A write lease does not show that its
+  // holder still erases them.
   bool is_abandoned = false;
 };
 
@@ -25,8 +26,7 @@ ScanResult scan_inodes(const metadata::State& state, InodeId first_id) {
     if (inode_count++ == kStepInodeCount) return {inode_id};
     if ((metadata::has_truncated_slices(inode) ||
          metadata::find_pending_hole(state, inode_id)) &&
-        !inode.is_reclaiming &&
-        state.write_leases.find_row(inode_id) == nullptr) {
+        !inode.is_reclaiming) {
       return {inode_id, /*is_abandoned=*/true};
     }
   }

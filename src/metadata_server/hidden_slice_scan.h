@@ -1,5 +1,5 @@
 // Frees the space that a truncation or a hole has hidden, if its sender has
-// ended before the last step. See metadata/truncation.h and
+// given up before the last step. See metadata/truncation.h and
 // metadata/pending_holes.h.
 #pragma once
 

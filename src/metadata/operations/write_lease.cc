@@ -28,8 +28,8 @@ void apply_revoke_write_lease(Context& context,
                               const proto::RevokeWriteLease& request) {
   const InodeId inode_id{request.inode_id()};
   const WriteLeaseRow* lease = context.state.write_leases.find_row(inode_id);
-  if (lease == nullptr && request.lease_epoch() == 0 &&
-      context.rules_version >= 2 &&
+  if ((lease == nullptr || context.rules_version >= 7) &&
+      request.lease_epoch() == 0 && context.rules_version >= 2 &&
       !read_regular_file(context, inode_id).has_error() &&
       !check_snapshot_copies(context, [&](CopyEstimate& estimate) {
          estimate.add_hidden_slices(inode_id);

@@ -195,6 +195,17 @@ TEST_F(TruncationTest, LeaderFinishesAnAbandonedTruncation) {
   EXPECT_THAT(machine.check_invariants(), IsEmpty());
 }
 
+TEST_F(TruncationTest, LeaderFinishesATruncationUnderALeaseFromRulesVersion7) {
+  resize(1);
+  for (const uint32_t version : {6, 7}) {
+    rules_version = version;
+    for (int step = 0; step < 2; ++step)
+      run_command("revoke_write_lease {inode_id: $}", file.inode_id);
+    EXPECT_EQ(get_attributes(file.inode_id).mapped_bytes() == 1, version == 7);
+  }
+  EXPECT_THAT(get_state().write_leases.get_rows(), testing::SizeIs(1));
+}
+
 class CommitStepTest : public TruncationTest {
  public:
   CommitStepTest() {
