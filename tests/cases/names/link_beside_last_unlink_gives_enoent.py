@@ -13,6 +13,9 @@ from case_setup import IS_CONTROL, TRIGGER_NOT_REACHED, assert_correct, run_and_
 from tcp_proxy import Policy
 
 DELAY_SECONDS = 0.2
+# A would cache the listing of a smaller directory, and rightly report the name as absent while B's
+# link waits for the recall. The lookup must reach the store.
+ENTRY_COUNT = 300
 
 
 def run_case() -> None:
@@ -21,6 +24,8 @@ def run_case() -> None:
         a, b = cluster.get_mount_paths()
         for name in ("first", "second"):
             (a / name).mkdir()
+        for index in range(ENTRY_COUNT):
+            os.mkfifo(b / f"second/{index}")
         # With fs.protected_hardlinks, link reads the attributes of a regular file once more.
         os.mkfifo(a / "first/frame")
         # Keeps the inode in A's kernel without an OPEN.
