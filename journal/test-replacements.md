@@ -148,3 +148,11 @@ A second reader, who wrote none of them, has compared each with its predecessor.
 | `RecallIsSentBeforeTheCommitAndRepeatedAtTheApply` | The key that is leased between the proposal and the apply is the directory's | As strict: it still requires both recalls, and now also that the first key gets no lease meanwhile |
 | `AbandonedHoleHidesNoLaterWrite` | It runs under `rules_version` 6 | As strict: `WriteErasesAnAbandonedHoleInSteps` has the same assertions for version 7 |
 | `recovery.pml` | Removing `WATERMARK_CHECK` also removes the comparison after a claim | As strict: the properties are unchanged, and each of the two new defences must be necessary. It no longer shows that the first comparison alone is necessary, which is not the case any more |
+| `test_slow_disk_activates_the_load_alerts` | The cluster has its default two paths again | Stricter: the same alerts must fire although the LUNs move |
+| `LinkMeterTest`, `LogStoreTest`, `WriteSchedulerTest`, `read_event_count` | They follow changed interfaces | As strict: the inputs and assertions are the same |
+| `InodeIsPendingUntilItIsKnownToBeOpen` | The mount must also answer the notice | Stricter: it adds that an unanswered notice leaves the inode pending |
+| `OtherRepliesAreNotForwardedOnABusyMachine` | Replaced by `EachReplyOfAHelperArrivesOnceOnABusyMachine` | Not comparable: it asserted a policy for speed that was reversed. Each reply must still arrive once, and an overloaded machine must still forward none |
+| `run_random_cluster` | A third of the seeds with large files have 16 block servers | As strict: those 5% of the seeds now cover striping, and the faults and checkers are the same |
+| `RandomFaultTest` | Half of the seeds reload with each raise that may | As strict, with one more required counter. The further draw changes each seed's later ones |
+| `SmallFileReadTest` | The mount renews its cache lease before the listing | As strict: only the set-up has changed |
+| Twelve entries of `mutants.toml` | Nine follow the source, and three are new | Each was applied, and failed an assertion of its test |
