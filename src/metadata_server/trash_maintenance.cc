@@ -40,6 +40,7 @@ proto::TrashCommand::Purge select_entries(const LeaderTerm& term,
       .waits_for_reclaims =
           term.space.get_longest_shortage() < kReclaimWaitTimeout &&
           term.reclaim.has_pending_inode(term.runtime.get_time()),
+      .unreleased_bytes = term.space.count_unreleased_bytes(),
       .avoided_luns = term.space.list_avoided_luns()};
   for (const metadata::TrashId id : planner.select_entries(state, conditions)) {
     if (state.trash_entries.get_row(id).expiry_seconds >= now_seconds)

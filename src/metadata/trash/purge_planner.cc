@@ -48,8 +48,9 @@ bool awaits_reclaim(const State& state, const TrashRow& row,
 void select_first_entries(const State& state, const PurgeConditions& conditions,
                           std::vector<TrashId>& ids) {
   const UsableSpace space = compute_usable_space(state);
-  uint64_t excess_bytes =
-      compute_excess_bytes(space.get_required_bytes(), space.capacity_bytes);
+  uint64_t excess_bytes = compute_excess_bytes(
+      space.get_required_bytes() + conditions.unreleased_bytes,
+      space.capacity_bytes);
   // The data on a draining LUN counts too.
   const LunSet all_luns = LunSet().set();
   size_t row_count = 0;

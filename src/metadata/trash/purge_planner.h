@@ -18,6 +18,8 @@ struct PurgeConditions {
   bool purges_everything = false;
   // An unlinked inode is about to be reclaimed, and no writer has waited long.
   bool waits_for_reclaims = false;
+  // Unused, but in grants that a waiting writer cannot get.
+  uint64_t unreleased_bytes = 0;
   // Sets of LUNs that waiting writers cannot or do not use.
   std::vector<LunSet> avoided_luns;
 };

@@ -96,6 +96,26 @@ Duration GrantScheduler::get_longest_shortage() const {
   return longest;
 }
 
+uint64_t GrantScheduler::count_unreleased_bytes() const {
+  const TimePoint now = scheduler_.get_time();
+  uint64_t start_index = 0;
+  for (const auto& [generation, shortage] : shortages_) {
+    if (shortage.expiry > now && now - shortage.start_time >= kReleaseTimeout)
+      start_index = std::max(start_index, shortage.start_index);
+  }
+  if (start_index == 0) return 0;
+  const metadata::State& state = *state_.get_state();
+  const metadata::UsableSpace space = metadata::compute_usable_space(state);
+  uint64_t byte_count = 0;
+  for (const auto& [address, grant] : state.grants.get_rows()) {
+    if (grant.revocation_index == 0 && to_integer(grant.epoch) < start_index &&
+        space.has_lun(get_lun_id(address))) {
+      byte_count += state.arenas.get_row(address).free_bytes;
+    }
+  }
+  return byte_count;
+}
+
 bool GrantScheduler::is_waiting_for_reclaim(Generation generation) const {
   return has_shortage(generation) && has_no_free_bytes();
 }

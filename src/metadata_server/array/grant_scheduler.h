@@ -32,6 +32,9 @@ class GrantScheduler {
   // They count again this long after the last request that avoids them. It
   // covers a mount's attempts to return to a slow server.
   static constexpr Duration kAvoidanceTimeout = 30s;
+  // After a shortage of this duration, unreleased grants are no room for
+  // the trash.
+  static constexpr Duration kReleaseTimeout = 1s;
   // Exceeds the interval between the watches of a LUN.
   static constexpr Duration kHostReportTimeout = 5s;
 
@@ -76,6 +79,9 @@ class GrantScheduler {
   bool has_shortage(Generation generation) const;
   // Returns the duration of the oldest current shortage, or zero.
   Duration get_longest_shortage() const;
+  // Returns the unused bytes of the grants that their holders have kept
+  // throughout a shortage of kReleaseTimeout, as a paused mount does.
+  uint64_t count_unreleased_bytes() const;
   // Whether the member is short of space, and only a reclaim can bring some.
   bool is_waiting_for_reclaim(Generation generation) const;
 
