@@ -17,3 +17,23 @@
 |---|--:|--:|
 | With a reserve on the faster half | 301, 323, 336 | 495, 499, 492 |
 | **Without** | 270, 314, 277 | 392, 402, 411 |
+
+## The preference for emptier LUNs
+
+For the same full trash, placement had counted all LUNs over 75% full as equally full, so that an emptier one got no more writes there. That limit is removed too, because it gained nothing.
+These are later runs of the same command and seeds, in a new development build.
+
+| Relative weight of a LUN at 75, 82, 88 and 94% | Frames in the last 10 simulated seconds | In the whole run |
+|---|--:|--:|
+| 4, 4, 4, 4 | 267, 254, 279 | 652, 634, 673 |
+| 4, 3.75, 3.5, 3.25 | 262, 288, 275 | 634, 649, 663 |
+| **4, 3, 2, 1, as in 0.7.0** | 267, 274, 292 | 639, 647, 665 |
+
+In a simulation with one LUN at 74% and the others at 84 to 93%, one or four new mounts wrote files of 1 MiB. The emptier LUN received:
+
+| | Of 32 MiB on 4 LUNs | Of 64 MiB on 8 LUNs |
+|---|--:|--:|
+| With the limit | 15, 15 | 13, 8 |
+| **Without** | 21, 20 | 23, 22 |
+
+A mount uses the grants that it already holds in turn, so the preference applies from its next grant. `PlacementTest.GrantsAreProportionalToFreeSpaceOfNearlyFullLuns` checks it.

@@ -19,8 +19,6 @@ constexpr int64_t kRecentGrantSeconds = 60;
 constexpr uint64_t kOwnGrantWeight = 4;
 // Similar usage gives equal loads, which are then served in turn.
 constexpr uint64_t kUsageLevelCount = 16;
-// The trash keeps most LUNs nearly full, and the slow ones a little emptier.
-constexpr uint64_t kMaxUsageLevel = 12;
 
 struct Load {
   uint64_t own_grant_count = 0;
@@ -41,15 +39,12 @@ struct Load {
     const uint64_t usage_level = kUsageLevelCount *
                                  std::min(used_blocks, capacity_blocks) /
                                  (capacity_blocks + 1);
-    if (rules_version < 7) {
-      const uint64_t weight =
-          kOwnGrantWeight * own_grant_count + recent_grant_count + 1;
-      return (weight << 16) / (kUsageLevelCount - usage_level);
-    }
     const uint64_t weight =
-        (own_grant_count + recent_grant_count + 1) * (own_grant_count + 1);
-    return (weight << 16) /
-           (kUsageLevelCount - std::min(usage_level, kMaxUsageLevel));
+        rules_version < 7
+            ? kOwnGrantWeight * own_grant_count + recent_grant_count + 1
+            : (own_grant_count + recent_grant_count + 1) *
+                  (own_grant_count + 1);
+    return (weight << 16) / (kUsageLevelCount - usage_level);
   }
 };
 

@@ -78,6 +78,18 @@ TEST_F(PlacementTest, GrantsAreProportionalToFreeSpace) {
   add_used_bytes(get_state(), LunId{1}, -kUsedBytes);
 }
 
+TEST_F(PlacementTest, GrantsAreProportionalToFreeSpaceOfNearlyFullLuns) {
+  // 76% and 88% full: 4 and 2 unused levels of 16.
+  constexpr std::array<uint64_t, 3> kUsedBytes = {0, 760 * kArenaSize,
+                                                  880 * kArenaSize};
+  for (const uint32_t lun_id : {1, 2})
+    add_used_bytes(get_state(), LunId{lun_id}, kUsedBytes.at(lun_id));
+  acquire_grants(18);
+  EXPECT_EQ(open_grants_[1].size(), 12);
+  for (const uint32_t lun_id : {1, 2})
+    add_used_bytes(get_state(), LunId{lun_id}, -kUsedBytes.at(lun_id));
+}
+
 TEST_F(PlacementTest, GrantsAreProportionalToRates) {
   acquire_grants(20, "lun_rates {lun_id: 1 percent: 25}");
   EXPECT_EQ(open_grants_[1].size(), 4);
