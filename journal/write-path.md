@@ -12,7 +12,7 @@ near 200, so its counts mean more than its times. *Separate machines* are 24 cli
 A mount left a server whose rate stayed below a fifth of the best rate of the last 10 s, and then repeated all its pending writes. The best rate is a lucky
 sample from before the mount's own link had a queue, and most of those writes were about to end.
 
-Now the reference is the median of the seven servers that answered last. Avoiding a server is separate from repeating its writes, which happens only if they need over 1.5 s more.
+The first change made the reference the median of the seven servers that answered last. Avoiding a server is separate from repeating its writes, which happens only if they need over 1.5 s more.
 A write that makes no progress is still repeated after 2 s. These two changes were not measured apart.
 
 | Written twice | Before | After | With striping too |
@@ -21,6 +21,33 @@ A write that makes no progress is still repeated after 2 s. These two changes we
 | Separate machines, `farm` with 32 threads (before is 0.6.0) | 3.8% | 0.0% | 0.4% |
 
 The last column is the extents' checksum tables. Without striping, a 16 MiB extent on a link of 12 MB/s that several mounts share is stuck by this rule.
+
+### If most servers are slow
+
+A model that compared the manual with that of 0.7.0 found that the median hides a slow majority. No release had that bug.
+
+New data now leaves a server below a fifth of the best recent rate. Its pending writes are repeated only if it has also stayed below a fifth of the median of the servers that are not slow,
+because they would go there. The stricter ratio of a retry applies only after that second verdict.
+
+The rules were switches in a development build, all with the limit of 1.5 s. *Left* counts pairs of a mount and a slow server, 9 s after the drop in the load of `SlowMajorityTest`, with one seed.
+*Twice* is the share of repeated bytes in 20 s on saturated links with rates of 1 to 5, with three seeds: 12 mounts on 16 servers of 4 to 20 MiB/s, and 3 mounts on 4 servers of 12 to 60 MiB/s.
+
+| Reference | Left: 3 of 4 slow | 12 of 16 | Twice: 16 servers | 4 servers |
+|---|--:|--:|--:|--:|
+| The median of the last seven | 0 of 9 | 13 of 36 | 0% | 0.2 to 0.4% |
+| The best of 10 s, as in 0.7.0 | 7 | 30 | 1.5% (one seed) | 0.7% (one seed) |
+| The best recent rate | 7 (at 10 s) | 33 (at 10 s) | 1.5 to 1.9% | 0.5 to 1.2% |
+| The same, from each server's minimum over 2 s | 5 (at 10 s) | 29 (at 10 s) | 0.6 to 1.0% | 0.5 to 1.7% |
+| The best recent rate, and the median of all for repeats | 7 | 30 | 0% | 0.2 to 1.2% |
+| **The best recent rate, and the median of those that are not slow for repeats** | 7 | 30 | 0% | 0.2 to 1.2% |
+
+Over five seeds, the chosen rule leaves 4 to 7 of 9 and 26 to 35 of 36, within one of the rule of 0.7.0 on each seed. The median leaves none of 9, and 13 to 30 of 36.
+With the median of all, a lone mount repeated none of its stuck writes on three slow servers of four. With the chosen rule it repeats 24 MiB, as with that of 0.7.0.
+In `UnevenServerTest`, the rule of 0.7.0 repeats 2.7 to 3.0% and the chosen one nothing.
+
+Against the median, the chosen rule writes 5% more on those 16 servers and 1% less on the 4. A ratio of 5 is the threshold itself, so mounts do leave the slowest servers there, and one verdict on 4 servers repeats up to 0.4%.
+Goodput exceeded that of the fast servers under every rule, apart from one period of 5 s at 16% with the median.
+`arenafs-read-benchmark farm --mounts 12 --seconds 10 --round-trip-us 5000 --rate-percent 50` gives the same 267, 270 and 296 frames under both, and repeats nothing. The rig and separate machines were not measured again.
 
 ## Connections
 

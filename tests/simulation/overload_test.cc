@@ -123,6 +123,62 @@ TEST_P(OverloadTest, WritesLeaveSlowServerWithinFiveSeconds) {
   EXPECT_GT(measure_goodput(25s, /*should_stop=*/false), 0.9 * 3 * kServerRate);
 }
 
+// The parameter is the number of servers.
+using SlowMajorityTest = testing::TestWithParam<uint64_t>;
+
+TEST_P(SlowMajorityTest, WritesLeaveSlowServers) {
+  constexpr uint64_t kMountCount = 3;
+  const uint64_t server_count = GetParam();
+  const uint64_t fast_count = server_count / 4;
+  OverloadRun run(server_count, /*luns_per_server=*/1, /*direct_io=*/true);
+  for (uint64_t index = 0; index < server_count; ++index)
+    run.limit_disk(index, kServerRate);
+  const uint64_t start_count = get_counter("client.slow_server_left");
+  for (uint64_t index = 0; index < kMountCount; ++index)
+    run.start_writers(run.add_mount(), 4, kFileSize);
+  run.advance_clock(3s);
+  for (uint64_t index = fast_count; index < server_count; ++index)
+    run.limit_disk(index, kServerRate / 10);
+  run.advance_clock(5s);
+  const uint64_t start_size = run.get_transferred_size();
+  run.advance_clock(5s);
+  // Within the first avoidance period, so that no server is counted twice.
+  const uint64_t left_count =
+      get_counter("client.slow_server_left") - start_count;
+  run.advance_clock(5s);
+  const uint64_t goodput = (run.get_transferred_size() - start_size) / 10;
+  fmt::print("left_count={} goodput={} KiB/s\n", left_count, goodput / kKiB);
+  // A mount measures only the servers that it writes to. Without stripes, that
+  // can be a single slow one.
+  const uint64_t min_count_per_mount = server_count == 4 ? 1 : 8;
+  EXPECT_GE(left_count, kMountCount * min_count_per_mount);
+  EXPECT_GT(goodput, 0.9 * static_cast<double>(fast_count * kServerRate));
+  EXPECT_EQ(run.get_statistics().first_error, "");
+}
+
+INSTANTIATE_TEST_SUITE_P(ServerCounts, SlowMajorityTest,
+                         testing::Values(4, 16));
+
+TEST(UnevenServerTest, SaturatedServersCauseFewRepeatedWrites) {
+  constexpr std::array<uint64_t, 4> kRatesInMib = {2, 5, 7, 10};
+  OverloadRun run(/*server_count=*/16, /*luns_per_server=*/1,
+                  /*direct_io=*/true);
+  for (uint64_t index = 0; index < 16; ++index) {
+    run.limit_link(fmt::format("block{}", index),
+                   kRatesInMib[index % kRatesInMib.size()] * kMiB);
+  }
+  const uint64_t start_size = get_counter("client.abandoned_write_bytes");
+  for (int index = 0; index < 6; ++index)
+    run.start_writers(run.add_mount(), 16, kFileSize);
+  run.advance_clock(10s);
+  const uint64_t repeated_size =
+      get_counter("client.abandoned_write_bytes") - start_size;
+  fmt::print("repeated_size={} transferred_size={}\n", repeated_size,
+             run.get_transferred_size());
+  EXPECT_LT(repeated_size, run.get_transferred_size() / 100);
+  EXPECT_EQ(run.get_statistics().first_error, "");
+}
+
 using DiskOverloadTest = OverloadTest;
 
 TEST_P(DiskOverloadTest, PlaybackWithPriorityDropsNoFrame) {

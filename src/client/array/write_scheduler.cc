@@ -138,14 +138,32 @@ WriteScheduler::RateList WriteScheduler::list_recent_rates() const {
 }
 
 double WriteScheduler::find_typical_rate(const RateList& rates,
-                                         const ServerQueue* excluded) {
+                                         const ServerQueue* excluded,
+                                         double min_rate) {
   std::vector<double> values;
   for (const auto& [queue, rate] : rates) {
-    if (queue != excluded) values.push_back(rate);
+    if (queue != excluded && rate >= min_rate) values.push_back(rate);
     if (values.size() == kComparedServerCount) break;
   }
   std::ranges::sort(values);
   return values.empty() ? 0 : values[values.size() / 2];
+}
+
+double WriteScheduler::find_highest_rate(const RateList& rates,
+                                         const ServerQueue& excluded) const {
+  const TimePoint min_sample_time =
+      scheduler_.get_time() - excluded.window.estimate_latency();
+  double highest_rate = 0;
+  size_t server_count = 0;
+  for (const auto& [queue, rate] : rates) {
+    if (queue == &excluded) continue;
+    if (++server_count > kComparedServerCount &&
+        queue->window.get_sample_time() < min_sample_time) {
+      break;
+    }
+    highest_rate = std::max(highest_rate, rate);
+  }
+  return highest_rate;
 }
 
 Task<void> WriteScheduler::run_checks() {
@@ -153,13 +171,14 @@ Task<void> WriteScheduler::run_checks() {
     co_await scheduler_.sleep_for(kCheckInterval);
     is_checking_ = false;
     const RateList rates = list_recent_rates();
-    typical_rate_ = find_typical_rate(rates, /*excluded=*/nullptr);
+    typical_rate_ =
+        find_typical_rate(rates, /*excluded=*/nullptr, /*min_rate=*/0);
     for (const auto& [server_name, queue] : queues_) {
       if (queue->window.is_idle()) continue;
       is_checking_ = true;
-      check_queue(server_name, *queue, find_typical_rate(rates, queue.get()));
+      check_queue(server_name, *queue, rates);
       if (scheduler_.get_time() < queue->avoidance_expiry &&
-          has_stuck_writes(*queue)) {
+          queue->should_repeat_writes && has_stuck_writes(*queue)) {
         on_stuck_(server_name);
       }
     }
@@ -175,23 +194,35 @@ bool WriteScheduler::has_stuck_writes(ServerQueue& queue) {
 }
 
 void WriteScheduler::check_queue(const std::string& server_name,
-                                 ServerQueue& queue, double typical_rate) {
+                                 ServerQueue& queue, const RateList& rates) {
   const TimePoint now = scheduler_.get_time();
   const std::optional<double> rate =
       queue.window.estimate_rate(/*is_optimistic=*/true);
-  if (!rate || now < queue.avoidance_expiry) return;
+  if (!rate) return;
   const bool is_still_slow = now < queue.avoidance_expiry + kMinAvoidancePeriod;
-  if ((is_still_slow ? kRetryRateRatio : kSlowRateRatio) * *rate >=
-          typical_rate ||
-      queue.window.estimate_latency() < kMinSlowLatency ||
+  const bool is_retry = is_still_slow && queue.should_repeat_writes;
+  const int check_count = is_retry ? kRetryCheckCount : kSlowCheckCount;
+  const double min_rate = find_highest_rate(rates, queue) / kSlowRateRatio;
+  // Of the servers that would receive its writes.
+  const double typical_rate = find_typical_rate(rates, &queue, min_rate);
+  const bool is_below_typical_rate =
+      (is_retry ? kRetryRateRatio : kSlowRateRatio) * *rate < typical_rate;
+  queue.below_typical_count =
+      is_below_typical_rate ? queue.below_typical_count + 1 : 0;
+  const bool should_repeat_writes = queue.below_typical_count >= check_count;
+  if (now < queue.avoidance_expiry) {
+    queue.should_repeat_writes |= should_repeat_writes;
+    return;
+  }
+  const bool is_slow = is_below_typical_rate || *rate < min_rate;
+  if (!is_slow || queue.window.estimate_latency() < kMinSlowLatency ||
       now < acceptance_expiry_) {
     queue.slow_check_count = 0;
     return;
   }
-  if (++queue.slow_check_count <
-      (is_still_slow ? kRetryCheckCount : kSlowCheckCount))
-    return;
+  if (++queue.slow_check_count < check_count) return;
   queue.slow_check_count = 0;
+  queue.should_repeat_writes = should_repeat_writes;
   queue.avoidance_period =
       is_still_slow ? std::min(2 * queue.avoidance_period, kMaxAvoidancePeriod)
                     : kMinAvoidancePeriod;

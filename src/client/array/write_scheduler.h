@@ -91,6 +91,11 @@ class WriteScheduler {
     uint64_t waiting_size = 0;
     // The consecutive checks that found it both in use and slow.
     int slow_check_count = 0;
+    // The same, compared with the typical rate instead of the highest.
+    int below_typical_count = 0;
+    // Whether that count reached its threshold in the last avoidance period.
+    // Otherwise a repeated write would gain little on a typical server.
+    bool should_repeat_writes = false;
     Duration avoidance_period{};
     TimePoint avoidance_expiry = TimePoint::min();
   };
@@ -99,14 +104,19 @@ class WriteScheduler {
   // The servers that are not avoided, the most recently answering first.
   using RateList = std::vector<std::pair<const ServerQueue*, double>>;
   RateList list_recent_rates() const;
-  // Returns the median of the first `rates` other than that of `excluded`, or
-  // zero. Older rates lack the present queue on the mount's own link.
+  // Returns the median of the first `rates` of at least `min_rate`, other than
+  // that of `excluded`, or zero. Older rates lack the present queue on the
+  // mount's own link.
   static double find_typical_rate(const RateList& rates,
-                                  const ServerQueue* excluded);
+                                  const ServerQueue* excluded, double min_rate);
+  // Returns the highest of the first `rates` and of those sampled within the
+  // latency of `excluded`, other than its own, or zero.
+  double find_highest_rate(const RateList& rates,
+                           const ServerQueue& excluded) const;
   void start_checks();
   Task<void> run_checks();
   void check_queue(const std::string& server_name, ServerQueue& queue,
-                   double typical_rate);
+                   const RateList& rates);
   static bool has_stuck_writes(ServerQueue& queue);
 
   Scheduler& scheduler_;

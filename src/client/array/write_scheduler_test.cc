@@ -32,7 +32,7 @@ class WriteSchedulerTest : public testing::Test {
   std::vector<Duration> periods_;
   WriteScheduler writes_{scheduler_,
                          [this](const std::string& name, Duration period) {
-                           EXPECT_EQ(name, "slow");
+                           EXPECT_THAT(name, testing::StartsWith("slow"));
                            periods_.push_back(period);
                          },
                          [this](const std::string&) { ++stuck_count_; }};
@@ -60,6 +60,15 @@ TEST_F(WriteSchedulerTest, StuckWriteIsReportedAfterTwoSeconds) {
   start_writer("slow", 1, 9s);
   simulation_.advance_clock(2100ms);
   EXPECT_EQ(stuck_count_, 1);
+}
+
+TEST_F(WriteSchedulerTest, SlowMajorityIsAvoidedAndItsStuckWritesAreReported) {
+  start_writer("fast", 0, 300ms);
+  for (uint32_t index = 1; index < 16; ++index)
+    start_writer("slow" + std::to_string(index), index, 4s);
+  simulation_.advance_clock(3900ms);
+  EXPECT_EQ(periods_.size(), 15);
+  EXPECT_GE(stuck_count_, 15);
 }
 
 TEST_F(WriteSchedulerTest, QueueOnOwnLinkMakesNoServerSlow) {
