@@ -156,3 +156,4 @@ A second reader, who wrote none of them, has compared each with its predecessor.
 | `RandomFaultTest` | Half of the seeds reload with each raise that may | As strict, with one more required counter. The further draw changes each seed's later ones |
 | `SmallFileReadTest` | The mount renews its cache lease before the listing | As strict: only the set-up has changed |
 | Twelve entries of `mutants.toml` | Nine follow the source, and three are new | Each was applied, and failed an assertion of its test |
+| `link_beside_last_unlink_gives_enoent` | The directory has 300 entries, so that no cached listing answers the lookup | As strict: both versions fail 4 of 4 runs if `refresh_link_count` ignores `was_observed`. Neither fails without `verify_removal`, so the case does not cover that half of the fix |
