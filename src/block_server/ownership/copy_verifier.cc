@@ -107,6 +107,8 @@ Task<Result<void>> CopyVerifier::verify_pages(proto::MetadataRequest request) {
                             request, runtime_.get_time() + 2 * kMaxServerWait));
     for (const proto::Extent& extent : response.recent_extents().extents()) {
       const Result<void> result = co_await read_table(extent);
+      // The acceptance can arrive during the reads.
+      if (accepts_missing_extents_) co_return {};
       if (result.has_error(ErrorCode::kUnavailable)) co_return result;
       if (!result.has_error()) continue;
       // A server keeps serving the readable part of its own LUN.

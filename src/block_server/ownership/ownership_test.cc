@@ -195,6 +195,28 @@ TEST(OwnershipTest, ForeignLunWithoutARecentExtentStaysClosed) {
   EXPECT_EQ(cluster.read_medium(kOwnerOffset), record);
 }
 
+TEST(OwnershipTest, LossThatIsAcceptedDuringTheVerificationOpensTheLun) {
+  for (Duration delay{}; delay < 500ms; delay += 10ms) {
+    SCOPED_TRACE(fmt::format("delay={} ms", delay / 1ms));
+    TestCluster cluster;
+    cluster.start_with_grant();
+    cluster.server_process->crash();
+    proto::Extent& extent = *cluster.store.recent_extents.add_extents();
+    extent.set_address(kArenaAddress);
+    extent.set_data_length(1);
+    cluster.disk.get_options() = {.min_latency = 20ms, .max_latency = 20ms};
+    ASSERT_THAT(cluster.start_server(), Succeeds());
+    cluster.simulation.advance_clock(delay);
+    proto::BlockRequest request;
+    request.mutable_inspect_lun()->set_accepts_missing_extents(true);
+    ASSERT_THAT(
+        cluster.run_call(request, {}, {Role::kAdministrator, "administrator"}),
+        Succeeds());
+    cluster.simulation.advance_clock(10s);
+    ASSERT_EQ(cluster.get_status().open_lun_ids_size(), 2);
+  }
+}
+
 // Restarts the server on a recent extent of zeros whose first byte is
 // `first_byte`, and whose table entry is `damage(entry)`.
 bool is_open_after_damage(char first_byte,
