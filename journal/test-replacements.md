@@ -149,7 +149,7 @@ A second reader, who wrote none of them, has compared each with its predecessor.
 | `AbandonedHoleHidesNoLaterWrite` | It runs under `rules_version` 6 | As strict: `WriteErasesAnAbandonedHoleInSteps` has the same assertions for version 7 |
 | `recovery.pml` | Removing `WATERMARK_CHECK` also removes the comparison after a claim | As strict: the properties are unchanged, and each of the two new defences must be necessary. It no longer shows that the first comparison alone is necessary, which is not the case any more |
 | `test_slow_disk_activates_the_load_alerts` | The cluster has its default two paths again | Stricter: the same alerts must fire although the LUNs move |
-| `LinkMeterTest`, `LogStoreTest`, `WriteSchedulerTest`, `read_event_count` | They follow changed interfaces | As strict: the inputs and assertions are the same |
+| `LinkMeterTest`, `LogStoreTest`, `WriteSchedulerTest`, `read_event_count` | They follow changed interfaces. `WriteSchedulerTest` accepts each server name that starts with `slow` | As strict: the inputs and the other assertions are the same, and only a new test has further such names |
 | `InodeIsPendingUntilItIsKnownToBeOpen` | The mount must also answer the notice | Stricter: it adds that an unanswered notice leaves the inode pending |
 | `OtherRepliesAreNotForwardedOnABusyMachine` | Replaced by `EachReplyOfAHelperArrivesOnceOnABusyMachine` | Not comparable: it asserted a policy for speed that was reversed. Each reply must still arrive once, and an overloaded machine must still forward none |
 | `run_random_cluster` | A third of the seeds with large files have 16 block servers | As strict: those 5% of the seeds now cover striping, and the faults and checkers are the same |
