@@ -29,7 +29,7 @@ carried 0.194 GB/s, and the slowest link had 0.192.
 
 ## Results
 
-[Sizing](../docs/sizing.md#bandwidth-and-block-servers) has the method. GB/s of 8 servers and 32 mounts, array on tmpfs, in
+[Sizing](sizing-of-0.1.0-and-0.7.0.md#bandwidth-and-block-servers) has the method. GB/s of 8 servers and 32 mounts, array on tmpfs, in
 alternating runs:
 
 | | Arenas of 256 MiB | Arenas of 64 MiB | 64 MiB, one link capped at 600 Mbit/s |

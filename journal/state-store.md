@@ -135,7 +135,7 @@ take 35 GiB, which an ordinary server has.
 ## Margins at 9 million files
 
 The leader had peaked at 4.1 GiB, a restart took 29 to 35 s, and one mutation took 266 ms. The limits are 4 GiB, 30 s and
-100 ms. [Sizing](../docs/sizing.md#replicas-at-9-million-files) has the results; the old ones are from other machines of that type.
+100 ms. [Sizing](sizing-of-0.1.0-and-0.7.0.md#replicas-at-9-million-files) has the results; the old ones are from other machines of that type.
 
 **Restart.** A profile had no single cause. Page faults were its largest item, at 8%, and the tree searches of the replay most
 of the rest. A command costs about 6 µs and can take less than 100 bytes of log, so a quarter of the snapshot's size was
