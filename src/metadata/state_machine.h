@@ -24,7 +24,7 @@ inline constexpr size_t kEntropySize = 16;
 inline constexpr int kMaxReclaimInodeCount = 1024;
 // Increases with each release that adds a command or a field of one, or changes
 // the effect of a command.
-inline constexpr uint32_t kRulesVersion = 7;
+inline constexpr uint32_t kRulesVersion = 8;
 
 // kNotSupported if the command comes from a later version. Its application
 // would make this state diverge from that of the proposer.

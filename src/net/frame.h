@@ -6,7 +6,7 @@
 
 namespace arenafs {
 
-inline constexpr uint16_t kWireVersion = 8;
+inline constexpr uint16_t kWireVersion = 9;
 
 // A frame is this header, the message and the payload.
 struct FrameHeader {
