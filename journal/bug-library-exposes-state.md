@@ -36,7 +36,7 @@ A process attaches again after `seteuid` or `setfsuid`. None of these was measur
 In `tests/posix/test_preload.py`: `test_credential_change_leaves_no_descriptor_or_mapping`, `test_daemon_does_not_map_the_mailbox` and `test_calls_are_right_in_handlers_and_children`.
 `TableAccessTest` and `BlockStoreTest`. The label was not tested on a machine with SELinux.
 
-## Open: a jump out of the library's own steps
+## A jump out of the library's own steps
 
 `test_calls_are_right_in_handlers_and_children[longjmp]` failed once under load. Its timer of 50 ms had fired before the blocked `open`, while the library had a state locked. That state then stays locked, and `setuid` cannot release it.
-Releasing the calling thread's states would crash a program whose handler calls `setuid` and returns, and blocking signals costs two system calls per call. So it is a known issue (J34), with the case `jump_out_of_library_keeps_root_table`, and the test now sends its signal once the `open` blocks.
+Releasing the calling thread's states would crash a program whose handler calls `setuid` and returns, and blocking signals costs two system calls per call. So the test now sends its signal once the `open` blocks. The jump was [fixed later](bug-library-keeps-state-after-jump.md).

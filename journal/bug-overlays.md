@@ -28,7 +28,16 @@ and only the newest gets the right answer. The others give ESTALE until the kern
 | Guess again when the kernel repeats the call | A repetition looks like a second call, and a wrong guess fails the file that works today |
 | Read the call's path | A symbolic link or a descriptor hides the name |
 
-The copy-up of an empty file still loses `security.capability`, because a check for that size would slow every `O_TRUNC`.
+`ovl_dentry_revalidate_common` (`fs/overlayfs/super.c`) revalidates the one upper entry of the inode, and `fuse_dentry_revalidate` sends only its parent and name. No request has the overlay's own path.
+
+## Later fixes (G14)
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Another user's write kept set-group-ID on a file without group execution | The overlay asks for its removal with `ATTR_KILL_SGID`, which `fuse_setattr` (`fs/fuse/dir.c`) honours only beside `S_IXGRP`. The WRITE then has the mounter's IDs | If the stack shows an overlay, and no copy-up, the daemon decides by the thread's own credentials |
+| The copy-up of an empty file lost `security.capability` | A check for the size zero would have slowed every `O_TRUNC` | It is made only if the kernel can have had that size already |
+
+Each costs one read of the stack: for a write to a file with that mode, and for a truncation of an empty file. Tests: `overlay_write_keeps_set_group_id` and `overlay_copy_up_clears_privileges`.
 
 ## Cost
 

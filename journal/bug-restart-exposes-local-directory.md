@@ -26,6 +26,6 @@ Other faults of the supervisor, from the same test and a later one:
 | The replacement lacked a second volume that had been mounted inside the first, whose jobs then wrote to the first | No path reaches that mount, so it cannot be cloned. The start fails instead, and the dead mount stays |
 | It kept its caller's descriptors, and so the lock of `flock FILE mount ...` | It closes them |
 
-**Cost.** Before Linux 6.5, a restarted mount has two rows in the mount table, and the path gives `ENOTCONN` between its unmount and the daemon's exit.
+**Cost.** Before Linux 6.5, a restarted mount has two rows in the mount table, and the path gives `ENOTCONN` between its unmount and the daemon's exit. That was [fixed later](bug-restart-leaves-dead-mount.md).
 
 **Tests.** The cases `daemon/restart_*` and `mount_helper_keeps_callers_lock`, and `tests/operations/test_mount_restart.py`.

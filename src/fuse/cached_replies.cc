@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "client/session/session.h"
+#include "client/session/snapshot_inodes.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -25,7 +26,8 @@ bool try_reply_origin_attributes(Request request, fuse_ino_t node) {
   FileSystem& file_system = request.get_file_system();
   const pid_t thread_id = request.get_context().pid;
   if (!file_system.origins.is_uninspected_origin(node) ||
-      file_system.owners.is_updater(thread_id)) {
+      file_system.owners.is_updater(thread_id) ||
+      is_snapshot_inode(get_inode_id(node))) {
     return false;
   }
   const SharedQueryResult cached = find_leased_inode(file_system.client, node);

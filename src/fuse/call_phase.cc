@@ -37,6 +37,8 @@ CallPhase parse_call_phase(const std::string& stack) {
       .is_after_walk =
           !is_in_walk && (has_frame(" vfs_") || has_frame(" path_openat")),
       .is_in_rename = has_frame("rename"),
+      .is_in_access_check =
+          !is_in_walk && (has_frame("faccessat") || has_frame("sys_access")),
       .is_in_revalidation = has_frame(" fuse_dentry_revalidate"),
       .is_in_overlay = has_frame(" ovl_"),
       .is_in_copy_up = has_frame(" ovl_copy_up"),

@@ -18,6 +18,8 @@ struct CallPhase {
   bool is_after_walk = false;
   // In a rename, also one of io_uring or of the kernel's NFS server.
   bool is_in_rename = false;
+  // In access(2), after its path walk.
+  bool is_in_access_check = false;
   // The LOOKUP concerns an entry that the kernel already has.
   bool is_in_revalidation = false;
   // In an overlay, which has its mounter's capabilities whatever /proc shows.

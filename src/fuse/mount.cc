@@ -295,7 +295,7 @@ Result<void> run_mount(const Config& config, const Credentials& credentials,
       options.restarts ? fuse::find_replaced_mount(options.mount_point)
                        : std::nullopt;
   if (const auto nested_path =
-          dead_mount ? fuse::find_nested_volume(*dead_mount) : std::nullopt) {
+          dead_mount ? fuse::find_lost_submount(*dead_mount) : std::nullopt) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "a new mount would uncover the directory below {}; run "
                       "umount --lazy {}, and mount both again",

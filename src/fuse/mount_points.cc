@@ -18,10 +18,11 @@ struct MountRow {
   // False for the bind mount of a subdirectory.
   bool is_root = false;
   MountLocation location;
-  std::string type;
   std::string source;
   // Of the mount and of its file system.
   std::set<std::string> options;
+  // The tags of the optional fields, such as "shared".
+  std::set<std::string> propagation;
 };
 
 std::vector<MountRow> list_mounts() {
@@ -38,11 +39,21 @@ std::vector<MountRow> list_mounts() {
         makedev(std::stoi(fields[2]),
                 std::stoi(fields[2].substr(fields[2].find(':') + 1)));
     absl::CUnescape(fields[4], &mount.location.path);
-    mount.type = fields[fields.size() - 3];
+    for (size_t index = 6; index < fields.size() - 4; ++index)
+      mount.propagation.emplace(fields[index], 0, fields[index].find(':'));
     mount.source = fields[fields.size() - 2];
     mount.options = absl::StrSplit(fields[5] + "," + fields.back(), ',');
   }
   return mounts;
+}
+
+// Returns -1 on failure.
+int read_mount_id(const std::string& path) {
+  struct statx status {};
+  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT,
+               STATX_MNT_ID, &status) == 0
+             ? static_cast<int>(status.stx_mnt_id)
+             : -1;
 }
 
 // Whether the path of `mount` leads through a directory of `device`.
@@ -80,16 +91,30 @@ std::optional<MountLocation> find_mount(dev_t device,
   return std::nullopt;
 }
 
-std::optional<std::string> find_nested_volume(const MountLocation& mount) {
+std::optional<std::string> find_submount(const MountLocation& mount) {
   const std::vector<MountRow> mounts = list_mounts();
   for (const MountRow& row : mounts) {
-    if (row.type.ends_with(".arenafs") && row.location.device != mount.device &&
-        row.location.path.starts_with(mount.path + "/") &&
+    if (row.location.path.starts_with(mount.path + "/") &&
         is_below_device(mounts, row, mount.device)) {
       return row.location.path;
     }
   }
   return std::nullopt;
+}
+
+std::optional<ParentMount> find_parent_mount(const MountLocation& mount) {
+  const std::vector<MountRow> mounts = list_mounts();
+  const auto row =
+      std::ranges::find(mounts, read_mount_id(mount.path), &MountRow::id);
+  if (row == mounts.end() || row->location.device != mount.device)
+    return std::nullopt;
+  const auto parent = std::ranges::find(mounts, row->parent_id, &MountRow::id);
+  if (parent == mounts.end() || parent->propagation.contains("unbindable") ||
+      read_mount_id(parent->location.path) != parent->id) {
+    return std::nullopt;
+  }
+  return ParentMount{parent->location.path,
+                     parent->propagation.contains("shared")};
 }
 
 std::optional<dev_t> find_covered_device(dev_t device) {

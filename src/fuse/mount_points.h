@@ -13,8 +13,16 @@ namespace arenafs::fuse {
 std::optional<MountLocation> find_mount(dev_t device,
                                         const std::string& preferred_path);
 
-// Returns the path of another mount of arenafs on a directory of `mount`.
-std::optional<std::string> find_nested_volume(const MountLocation& mount);
+// Returns the path of a mount on a file or directory inside `mount`.
+std::optional<std::string> find_submount(const MountLocation& mount);
+
+struct ParentMount {
+  std::string path;
+  bool is_shared = false;
+};
+
+// Returns nothing if the parent of `mount` is unbindable or covered.
+std::optional<ParentMount> find_parent_mount(const MountLocation& mount);
 
 // Returns the device of the mount of the same volume on whose root `device` is
 // mounted.

@@ -47,6 +47,25 @@ bool contains_id(const std::vector<Caller::IdRange>& ranges, uint32_t id) {
   });
 }
 
+using StatusFields = std::map<std::string, std::istringstream>;
+
+StatusFields read_status_fields(pid_t thread_id) {
+  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+  StatusFields fields;
+  for (std::string name, value;
+       status >> name && std::getline(status, value);) {
+    fields[name].str(value);
+  }
+  return fields;
+}
+
+// The last ID of the fields "Uid:" and "Gid:" is that for file systems.
+std::optional<uint32_t> parse_last_id(std::istringstream& field) {
+  std::optional<uint32_t> last_id;
+  for (uint32_t id = 0; field >> id;) last_id = id;
+  return last_id;
+}
+
 }  // namespace
 
 void add_permission_state(PermissionStates& states,
@@ -59,18 +78,11 @@ void add_permission_state(PermissionStates& states,
 
 Caller read_caller(pid_t thread_id, uint32_t uid, uint32_t gid) {
   const std::string directory = fmt::format("/proc/{}", thread_id);
-  std::ifstream status(directory + "/status");
-  std::map<std::string, std::istringstream> fields;
-  for (std::string name, value;
-       status >> name && std::getline(status, value);) {
-    fields[name].str(value);
-  }
+  StatusFields fields = read_status_fields(thread_id);
   Caller caller{uid, {gid}, uid == 0 ? ~uint64_t{0} : 0};
-  // The last one is the file system user ID. It differs for a thread that acts
-  // with borrowed credentials, such as that of an NFS server.
-  std::optional<uint32_t> thread_uid;
-  for (uint32_t id = 0; fields["Uid:"] >> id;) thread_uid = id;
-  caller.has_borrowed_credentials = thread_uid != uid;
+  // It differs for a thread that acts with borrowed credentials, such as that
+  // of an NFS server.
+  caller.has_borrowed_credentials = parse_last_id(fields["Uid:"]) != uid;
   if (caller.has_borrowed_credentials) return caller;
 
   for (uint32_t id = 0; fields["Groups:"] >> id;) caller.gids.push_back(id);
@@ -85,6 +97,13 @@ Caller read_caller(pid_t thread_id, uint32_t uid, uint32_t gid) {
     caller.mapped_gids = read_id_map(directory + "/gid_map");
   }
   return caller;
+}
+
+Caller read_thread_credentials(pid_t thread_id) {
+  StatusFields fields = read_status_fields(thread_id);
+  const std::optional<uint32_t> uid = parse_last_id(fields["Uid:"]);
+  const std::optional<uint32_t> gid = parse_last_id(fields["Gid:"]);
+  return uid && gid ? read_caller(thread_id, *uid, *gid) : Caller();
 }
 
 bool read_capability(pid_t thread_id, uint32_t uid, int capability) {

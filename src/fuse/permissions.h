@@ -70,6 +70,9 @@ struct Caller {
 // fails, as for borrowed credentials, uid 0 stands for all capabilities.
 Caller read_caller(pid_t thread_id, uint32_t uid, uint32_t gid);
 
+// The thread's own credentials, also while it has borrowed others.
+Caller read_thread_credentials(pid_t thread_id);
+
 // As read_caller().has_capability(), but usually without /proc.
 bool read_capability(pid_t thread_id, uint32_t uid, int capability);
 

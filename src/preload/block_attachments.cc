@@ -29,7 +29,7 @@ struct DeviceState {
   std::atomic<uint64_t> device;
   std::atomic<Phase> phase;
   BlockAttachment attachment;
-  int64_t next_attach_time_ns;
+  std::atomic<int64_t> next_attach_time_ns;
 };
 
 struct alignas(shared_cache::kCacheLineSize) UseCount {
@@ -122,6 +122,8 @@ bool begin_change(DeviceState& state, Phase phase) {
 }
 
 void detach_device(AttachmentTable& table, DeviceState& state) {
+  if (state.phase != Phase::kAttached) return;
+  const SignalDeferral deferral;
   if (!begin_change(state, Phase::kAttached)) return;
   constexpr int kFlags =
       MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
@@ -132,6 +134,16 @@ void detach_device(AttachmentTable& table, DeviceState& state) {
              PROT_READ | PROT_WRITE, kFlags);
   ++table.detached_count;
   state.phase = Phase::kDetached;
+}
+
+void attach_device(AttachmentTable& table, DeviceState& state, int descriptor) {
+  const SignalDeferral deferral;
+  if (!begin_change(state, Phase::kUnmapped)) return;
+  const uint64_t reset_count = table.reset_count;
+  state.next_attach_time_ns = read_time_ns() + kAttachIntervalNs;
+  state.phase = attach_cache(descriptor, state.attachment) ? Phase::kAttached
+                                                           : Phase::kUnmapped;
+  if (table.reset_count != reset_count) detach_device(table, state);
 }
 
 bool has_uses(const AttachmentTable& table) {
@@ -182,15 +194,9 @@ const BlockAttachment* AttachmentUse::get_attachment(
   DeviceState* const state =
       use_count_ == nullptr ? nullptr : get_device_state(*table, file.device);
   if (state == nullptr) return nullptr;
-  if (begin_change(*state, Phase::kUnmapped)) {
-    const uint64_t reset_count = table->reset_count;
-    const int64_t now_ns = read_time_ns();
-    const bool may_attach = now_ns >= state->next_attach_time_ns;
-    if (may_attach) state->next_attach_time_ns = now_ns + kAttachIntervalNs;
-    state->phase = may_attach && attach_cache(descriptor, state->attachment)
-                       ? Phase::kAttached
-                       : Phase::kUnmapped;
-    if (table->reset_count != reset_count) detach_device(*table, *state);
+  if (state->phase == Phase::kUnmapped &&
+      read_time_ns() >= state->next_attach_time_ns) {
+    attach_device(*table, *state, descriptor);
   }
   if (state->phase != Phase::kAttached) return nullptr;
   if (state->attachment.uid == geteuid()) return &state->attachment;

@@ -29,6 +29,7 @@ T* map_object(int descriptor, int protection) {
 }  // namespace
 
 bool DomainMemory::attach_to_mount(const char* mount_point, uint64_t device) {
+  const SignalDeferral deferral;
   shared_cache::Attachment attachment;
   const TransferSocket socket(attachment.transfer);
   const auto name = make_request_name(shared_cache::kAttachPrefix,
@@ -53,6 +54,8 @@ bool DomainMemory::attach_to_mount(const char* mount_point, uint64_t device) {
 // A child of another thread's fork(2) must not find an address that is
 // unmapped.
 void DomainMemory::unmap_memory() {
+  if (table == nullptr && mailbox == nullptr) return;
+  const SignalDeferral deferral;
   const DomainMemory memory = std::exchange(*this, {});
   if (memory.table != nullptr) syscall(SYS_munmap, memory.table, sizeof(Table));
   if (memory.mailbox != nullptr)

@@ -20,6 +20,13 @@ using shared_cache::kSharedBlockSize;
 // The kernel's MAX_RW_COUNT.
 constexpr uint64_t kMaxCallLength = 0x7ffff000;
 
+// Whether fanotify(7) and the security modules allow the read. The kernel asks
+// them before it looks up the output descriptor, and sends no request.
+bool is_read_permitted(int descriptor, int64_t offset, uint64_t length) {
+  return syscall(SYS_sendfile, -1, descriptor, &offset, length) != 0 &&
+         errno == EBADF;
+}
+
 }  // namespace
 
 CachedReader::CachedReader(int descriptor) : descriptor_(descriptor) {
@@ -106,6 +113,7 @@ std::optional<size_t> CachedReader::read_at(std::span<const iovec> vectors,
       length > static_cast<uint64_t>(INT64_MAX - offset)) {
     return std::nullopt;
   }
+  if (!is_read_permitted(descriptor_, offset, length)) return std::nullopt;
   const std::optional<FileEntry> file = find_file(offset, length);
   if (!file) return std::nullopt;
   uint64_t position = offset;

@@ -4,14 +4,6 @@
 
 #include <algorithm>
 
-// Part of glibc's ABI. Unlike pthread_cleanup_push(3), they allow a longjmp(3).
-extern "C" void push_cleanup_handler(
-    _pthread_cleanup_buffer* buffer, void (*handler)(void*),
-    void* argument) __asm__("_pthread_cleanup_push");
-extern "C" void pop_cleanup_handler(
-    _pthread_cleanup_buffer* buffer,
-    int must_execute) __asm__("_pthread_cleanup_pop");
-
 namespace arenafs::preload {
 namespace {
 
@@ -75,6 +67,7 @@ class StepDescriptor {
     CachedDirectory& oldest = find_oldest_directory();
     if (!oldest.descriptor.is_open() && !PrivateDescriptor::has_free_number())
       return false;
+    const SignalDeferral deferral;
     const int number =
         open_descriptor(number_, path, O_PATH | O_DIRECTORY | flags);
     if (number < 0) return false;
@@ -111,19 +104,6 @@ bool ends_with_name(std::string_view path) {
 }
 
 }  // namespace
-
-ParentDirectory::CleanupScope::CleanupScope(PathResolver& resolver) {
-  push_cleanup_handler(
-      &buffer_,
-      [](void* argument) {
-        static_cast<PathResolver*>(argument)->release_state();
-      },
-      &resolver);
-}
-
-ParentDirectory::CleanupScope::~CleanupScope() {
-  pop_cleanup_handler(&buffer_, /*must_execute=*/0);
-}
 
 Resolution ParentDirectory::resolve_path(int directory, const char* path,
                                          shared_cache::WalkGoal goal) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <pthread.h>
-
 #include <cerrno>
 #include <optional>
 
@@ -35,7 +33,7 @@ class ParentDirectory {
       return -1;
     }
     const int saved_errno = errno;
-    const CleanupScope cleanup(resolver_);
+    resolver_.end_changes();
     const int result = function(descriptor_, get_name());
     if (result >= 0 || !needs_retry(errno)) return result;
     errno = saved_errno;
@@ -45,18 +43,6 @@ class ParentDirectory {
   void remember_directory(int descriptor);
 
  private:
-  // Releases the resolver's state if a cancellation or a longjmp(3) ends a call
-  // that blocks, such as the open of a FIFO. Neither runs a destructor here.
-  class CleanupScope {
-   public:
-    explicit CleanupScope(PathResolver& resolver);
-    CleanupScope(const CleanupScope&) = delete;
-    ~CleanupScope();
-
-   private:
-    _pthread_cleanup_buffer buffer_{};
-  };
-
   bool needs_retry(int error_number);
 
   PathResolver resolver_;

@@ -34,8 +34,8 @@ class PathResolver {
   // A result other than kUnknown was true at one instant during this function,
   // and is what the kernel would have answered then. Keeps errno.
   Resolution resolve_call(const PathCall& call);
-  // For a call that ends without the destructor.
-  void release_state() { lock_.release_state(); }
+  // Call it before a call that can block, such as the open of a FIFO.
+  void end_changes() { lock_.end_changes(); }
 
   // The rest is valid after kFound.
   ProcessState& get_state() const { return *lock_.get_state(); }

@@ -6,13 +6,20 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <utility>
 
 #include "preload/block_attachments.h"
 
 // Only the arenafs executable defines it.
 extern "C" __attribute__((weak, visibility("default")))
 const bool kArenafsRefusesPreload;
+
+// Part of glibc's ABI. Unlike pthread_cleanup_push(3), they allow a longjmp(3).
+extern "C" void push_cleanup_handler(
+    _pthread_cleanup_buffer* buffer, void (*handler)(void*),
+    void* argument) __asm__("_pthread_cleanup_push");
+extern "C" void pop_cleanup_handler(
+    _pthread_cleanup_buffer* buffer,
+    int must_execute) __asm__("_pthread_cleanup_pop");
 
 namespace arenafs::preload {
 namespace {
@@ -110,17 +117,17 @@ void ProcessState::release_resources() {
 }
 
 StateLock::StateLock() {
+  push_cleanup_handler(&cleanup_buffer_, abandon_state, this);
   if (owner_process_id == 0) return;
   // A busy state is replaced by the first free one, so a new thread reuses that
   // of an idle thread.
   size_t index = last_state_index;
-  if (!try_lock(process_states[index])) {
-    for (index = 0; !try_lock(process_states[index]);) {
+  if (!try_take_state(process_states[index])) {
+    for (index = 0; !try_take_state(process_states[index]);) {
       if (++index == process_states.size()) return;
     }
     last_state_index = index;
   }
-  state_ = &process_states[index];
   for (size_t count = used_state_count;
        count <= index &&
        !used_state_count.compare_exchange_weak(count, index + 1);) {
@@ -128,15 +135,35 @@ StateLock::StateLock() {
   complete_reset(*state_);
 }
 
-void StateLock::release_state() {
-  if (state_ == nullptr) return;
-  // A program that uses no mount has no descriptor of the library.
-  if (state_->use_count == 0 && state_->mounts.get_watch().is_open()) {
-    const int saved_errno = errno;
-    state_->mounts.stop_watching();
-    errno = saved_errno;
+StateLock::~StateLock() {
+  is_changing_ = true;
+  if (ProcessState* const state = state_) {
+    // A program that uses no mount has no descriptor of the library.
+    if (state->use_count == 0 && state->mounts.get_watch().is_open()) {
+      const int saved_errno = errno;
+      state->mounts.stop_watching();
+      errno = saved_errno;
+    }
+    unlock_state(*state);
   }
-  unlock_state(*std::exchange(state_, nullptr));
+  pop_cleanup_handler(&cleanup_buffer_, /*must_execute=*/0);
+}
+
+// `state_` never names the state of a call that this one has interrupted.
+bool StateLock::try_take_state(ProcessState& state) {
+  if (state.owner != nullptr) return false;
+  state_ = &state;
+  if (try_lock(state)) return true;
+  state_ = nullptr;
+  return false;
+}
+
+void StateLock::abandon_state(void* argument) {
+  const StateLock& lock = *static_cast<StateLock*>(argument);
+  ProcessState* const state = lock.state_;
+  if (state == nullptr || state->owner != get_thread_key()) return;
+  if (lock.is_changing_) state->needs_reset = true;
+  unlock_state(*state);
 }
 
 pid_t get_verified_process_id() {
@@ -161,6 +188,7 @@ bool is_private_descriptor(int number) {
 
 void reset_process_state() {
   if (owner_process_id == 0) return;
+  const SignalDeferral deferral;
   if (!is_memory_owned->exchange(true)) adopt_states();
   detach_all_block_caches();
   if (get_verified_process_id() == 0) return;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <pthread.h>
+
 #include "preload/mount_table.h"
 
 namespace arenafs::preload {
@@ -36,20 +38,28 @@ struct alignas(shared_cache::kCacheLineSize) ProcessState {
 };
 
 // Takes a ProcessState that no other call uses, if possible the one of the
-// thread's last call. It never waits.
+// thread's last call. It never waits. A cancellation or a signal handler's
+// longjmp(3), which run no destructor here, reset and release the state.
 class StateLock {
  public:
   StateLock();
   StateLock(const StateLock&) = delete;
   StateLock& operator=(const StateLock&) = delete;
-  ~StateLock() { release_state(); }
+  ~StateLock();
 
-  void release_state();
+  // From now on the state stays consistent, so such an end need not reset it.
+  void end_changes() { is_changing_ = false; }
   // Null if all are in use, or if the library serves no calls.
   ProcessState* get_state() const { return state_; }
 
  private:
-  ProcessState* state_ = nullptr;
+  bool try_take_state(ProcessState& state);
+  static void abandon_state(void* argument);
+
+  // It can also name a state just before its lock, and just after its unlock.
+  ProcessState* volatile state_ = nullptr;
+  volatile bool is_changing_ = true;
+  _pthread_cleanup_buffer cleanup_buffer_;
 };
 
 // Returns zero if the caller must neither change a state nor use its

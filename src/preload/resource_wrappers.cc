@@ -1,6 +1,7 @@
 // Keeps the library's descriptors and mappings from changing what a program
 // does.
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <cerrno>
@@ -47,6 +48,19 @@ int wrap_mlockall(int flags) {
   return GET_NEXT_FUNCTION(wrap_mlockall, mlockall)(flags);
 }
 
+int wrap_mprotect(void* address, size_t size, int protection) {
+  if ((protection & PROT_READ) == 0)
+    record_protection(reinterpret_cast<uintptr_t>(address), size);
+  return GET_NEXT_FUNCTION(wrap_mprotect, mprotect)(address, size, protection);
+}
+
+// A thread changes its rights to `key` without a system call.
+int wrap_pkey_mprotect(void* address, size_t size, int protection, int key) {
+  record_protection(reinterpret_cast<uintptr_t>(address), size);
+  return GET_NEXT_FUNCTION(wrap_pkey_mprotect, pkey_mprotect)(address, size,
+                                                              protection, key);
+}
+
 // bash undoes the redirection of a descriptor that has FD_CLOEXEC.
 int wrap_fcntl(int descriptor, int command, ...) {
   va_list arguments;
@@ -70,6 +84,8 @@ EXPORT_FUNCTION(wrap_setrlimit, setrlimit64);
 EXPORT_FUNCTION(wrap_prlimit, prlimit);
 EXPORT_FUNCTION(wrap_prlimit, prlimit64);
 EXPORT_FUNCTION(wrap_mlockall, mlockall);
+EXPORT_FUNCTION(wrap_mprotect, mprotect);
+EXPORT_FUNCTION(wrap_pkey_mprotect, pkey_mprotect);
 EXPORT_FUNCTION(wrap_fcntl, fcntl);
 EXPORT_FUNCTION(wrap_fcntl, fcntl64);
 EXPORT_FUNCTION(get_sanitizer_options, __asan_default_options);

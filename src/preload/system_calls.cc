@@ -55,10 +55,14 @@ __attribute__((constructor)) void record_initial_addresses() {
   initial_break = reinterpret_cast<uintptr_t>(sbrk(0));
 }
 
+// The kernel keeps other mappings further from the main stack.
+constexpr uintptr_t kMaxStackDepth = 1024 * 1024;
+
+// Whether the program has protected a part of the heap or of the main stack.
+constinit std::atomic<bool> has_protected_memory;
+
 // Most paths are there, so a call on another file system needs no probe.
 bool is_on_heap_or_main_stack(uintptr_t address) {
-  // The kernel keeps other mappings further from the main stack.
-  constexpr uintptr_t kMaxStackDepth = 1024 * 1024;
   const auto frame = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
   return (address >= initial_break &&
           address < reinterpret_cast<uintptr_t>(sbrk(0))) ||
@@ -94,10 +98,20 @@ bool is_writable_memory(void* address, size_t size) {
   return populate_memory(address, size, MADV_POPULATE_WRITE);
 }
 
+void record_protection(uintptr_t address, size_t size) {
+  const auto is_overlapping = [&](uintptr_t start, uintptr_t end) {
+    return address < end && address + size + kMinPageSize > start;
+  };
+  if (is_overlapping(initial_break, reinterpret_cast<uintptr_t>(sbrk(0))) ||
+      is_overlapping(initial_frame - kMaxStackDepth, initial_frame)) {
+    has_protected_memory = true;
+  }
+}
+
 size_t measure_string(const char* text, size_t max_length) {
   for (size_t length = 0; length <= max_length;) {
     const uintptr_t address = reinterpret_cast<uintptr_t>(text) + length;
-    if (!is_on_heap_or_main_stack(address) &&
+    if ((has_protected_memory || !is_on_heap_or_main_stack(address)) &&
         !is_readable_memory(text + length, 1))
       break;
     const size_t page_rest = kMinPageSize - address % kMinPageSize;
@@ -147,6 +161,27 @@ int open_descriptor(int directory, const char* path, int flags) {
 
 void close_descriptor(int number) {
   if (number >= 0) syscall(SYS_close, number);
+}
+
+SignalDeferral::SignalDeferral() {
+  sigset_t signals;
+  sigfillset(&signals);
+  // The kernel ends a program that has blocked the signal of its own fault.
+  for (const int number : {SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP})
+    sigdelset(&signals, number);
+  for (const int number : {SIGINT, SIGTERM}) {
+    struct sigaction action {};
+    if (sigaction(number, nullptr, &action) == 0 &&
+        action.sa_handler == SIG_DFL)
+      sigdelset(&signals, number);
+  }
+  pthread_sigmask(SIG_BLOCK, &signals, &old_mask_);
+}
+
+SignalDeferral::~SignalDeferral() {
+  const int saved_errno = errno;
+  pthread_sigmask(SIG_SETMASK, &old_mask_, nullptr);
+  errno = saved_errno;
 }
 
 bool PrivateDescriptor::has_free_number() {

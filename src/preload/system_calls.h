@@ -6,6 +6,7 @@
 
 #include <array>
 #include <atomic>
+#include <csignal>
 #include <cstddef>
 #include <cstdint>
 
@@ -18,6 +19,8 @@ int64_t read_time_ns();
 // EFAULT.
 bool is_readable_memory(const void* address, size_t size);
 bool is_writable_memory(void* address, size_t size);
+// Call it before the program makes that memory unreadable.
+void record_protection(uintptr_t address, size_t size);
 // Returns SIZE_MAX if `text` is unreadable or longer than `max_length`.
 size_t measure_string(const char* text, size_t max_length);
 
@@ -37,6 +40,19 @@ std::array<char, 40> make_descriptor_path(int descriptor);
 // Returns a descriptor with O_CLOEXEC, or -1.
 int open_descriptor(int directory, const char* path, int flags);
 void close_descriptor(int number);
+
+// Delays signal handlers while the library has a descriptor or a mapping that
+// it has not recorded, and that their longjmp(3) would leak. SIGINT and SIGTERM
+// still end a program that has no handler for them. Keeps errno.
+class SignalDeferral {
+ public:
+  SignalDeferral();
+  SignalDeferral(const SignalDeferral&) = delete;
+  ~SignalDeferral();
+
+ private:
+  sigset_t old_mask_;
+};
 
 // A descriptor that the library keeps between calls. The program can close it
 // and reuse its number at any time, so each use checks its identity.

@@ -101,7 +101,7 @@ def test_local_directory_is_never_reachable(cluster: Cluster, monkeypatch: pytes
     for _ in range(3):
         crash_daemon(cluster, supervisor, mount_path)
         assert read_mount_row(mount_path) == first_row
-        assert len(list_mount_points(mount_path)) <= 2
+        assert list_mount_points(mount_path) == [mount_path]
     assert job.poll() is None
     if uses_signal:
         supervisor.terminate()

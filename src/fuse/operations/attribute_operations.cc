@@ -3,6 +3,7 @@
 
 #include <cstring>
 
+#include "client/session/snapshot_inodes.h"
 #include "fuse/cached_replies.h"
 #include "fuse/conversion.h"
 #include "fuse/fenced_handles.h"
@@ -15,6 +16,7 @@
 #include "fuse/permission_check.h"
 #include "fuse/rename_lookups.h"
 #include "fuse/set_group_id.h"
+#include "fuse/snapshot_access.h"
 #include "fuse/transport/request_reader.h"
 #include "fuse/truncation_check.h"
 #include "protocol/file_mode.h"
@@ -128,6 +130,10 @@ Task<Result<void>> get_attributes(Request request, fuse_ino_t node,
   }
   CO_ASSIGN_OR_RETURN(proto::Attributes attributes,
                       co_await read_attributes(file_system, node, thread_id));
+  // access(2) must send a request for each inode of a snapshot.
+  const bool is_in_snapshot = is_snapshot_inode(inode_id);
+  if (is_in_snapshot && handle == nullptr)
+    CO_RETURN_IF_ERROR(co_await reject_write_test(request, attributes));
   const uint64_t size =
       co_await file_system.pages.refresh_size(attributes, thread_id);
   attributes.set_size(size);
@@ -169,7 +175,7 @@ Task<Result<void>> get_attributes(Request request, fuse_ino_t node,
     co_await discard_pending_replies(file_system, node);
   }
   Duration timeout{};
-  if (is_settled && !awaits_decrement &&
+  if (is_settled && !awaits_decrement && !is_in_snapshot &&
       file_system.origins.is_cacheable(node)) {
     timeout =
         file_system.attribute_cache.grant_timeout(node, attributes, thread_id);
@@ -268,7 +274,12 @@ Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
   if (!update.has_size() && (is_chown || update.has_mode() || has_time)) {
     co_return co_await apply_owner_update(request, node, std::move(update));
   }
-  if (update.size() > 0 && file == nullptr && !must_keep_size) {
+  // An O_TRUNC of a file with data needs no inspection.
+  const bool can_be_copy_up =
+      update.size() > 0 ||
+      (update.has_size() &&
+       request.get_file_system().kernel_inodes.was_size(node, 0));
+  if (can_be_copy_up && file == nullptr && !must_keep_size) {
     const CallPhase phase = co_await read_call_phase(request);
     if (phase.is_in_copy_up)
       co_return co_await resize_copy(request.get_client(), std::move(update));

@@ -34,6 +34,8 @@ constexpr const char* kDaemonVariable = "ARENAFS_DAEMON_PID";
 constexpr const char* kDeadMountVariable = "ARENAFS_DEAD_MOUNT";
 // There too, the result of read_mount_flags() for the last daemon's mount.
 constexpr const char* kFlagsVariable = "ARENAFS_DEAD_MOUNT_FLAGS";
+// There too, if it exists, the path of a recent mount inside that one.
+constexpr const char* kSubmountVariable = "ARENAFS_DEAD_MOUNT_SUBMOUNT";
 constexpr int kFirstInheritedDescriptor = 3;
 constexpr Duration kMinRestartDelay = 100ms;
 constexpr Duration kMaxRestartDelay = 5s;
@@ -99,6 +101,7 @@ class Supervisor {
       // A daemon names its successor before it exits.
       daemon_id = handle_signals(daemon_id, exited_id > 0 ? 0s : 1s);
       if (exited_id < 0) return W_EXITCODE(EXIT_FAILURE, 0);
+      if (exited_id == 0) sample_submount();
       if (exited_id != daemon_id) continue;
       // After a crash in a takeover, the successor can have the mount.
       daemon_id = status == 0 ? 0 : find_child_daemon(getpid());
@@ -137,11 +140,30 @@ class Supervisor {
   bool is_stopping() const { return is_stopping_; }
   // Returns the last result of report_device() since the previous call.
   std::optional<dev_t> take_device() { return std::exchange(device_, {}); }
+  // Returns a mount that was inside the daemon's about 1 s before its end.
+  std::optional<std::string> take_submount() {
+    const auto [older, newer] = std::exchange(submount_samples_, {});
+    return newer ? newer : older;
+  }
 
  private:
+  // If a lookup is in progress when the connection ends, the kernel detaches
+  // the mounts on that name. The latest sample can follow that.
+  void sample_submount() {
+    const auto now = std::chrono::steady_clock::now();
+    if (!device_ || now < sample_time_ + 1s) return;
+    sample_time_ = now;
+    const std::optional<MountLocation> mount = find_mount(*device_, "");
+    submount_samples_ = {submount_samples_.second,
+                         mount ? find_submount(*mount) : std::nullopt};
+  }
+
   const sigset_t signals_ = prepare_supervision();
   bool is_stopping_ = false;
   std::optional<dev_t> device_;
+  std::chrono::steady_clock::time_point sample_time_;
+  std::pair<std::optional<std::string>, std::optional<std::string>>
+      submount_samples_;
 };
 
 // Returns the wait status.
@@ -215,11 +237,13 @@ int run_daemons(std::string mount_point) {
     const std::optional<MountLocation> replaced = std::exchange(
         dead, locate_dead_mount(supervisor.take_device(), mount_point));
     if (!dead) {
-      // Before Linux 6.5, it has stayed below the mount that has ended.
+      // Before Linux 6.5, it can have stayed below the mount that has ended.
       if (replaced) detach_dead_mount(*replaced);
       return code;
     }
     mount_point = dead->path;
+    if (const std::optional<std::string> path = supervisor.take_submount())
+      setenv(kSubmountVariable, path->c_str(), /*replace=*/1);
     if (!supervisor.is_stopping()) {
       spdlog::error("the daemon has ended with exit_code={}; mounting {} again",
                     code, mount_point);
@@ -328,6 +352,11 @@ std::optional<MountLocation> find_replaced_mount(
   MountLocation dead{.path = fields.second};
   if (!absl::SimpleAtoi(fields.first, &dead.device)) return std::nullopt;
   return dead;
+}
+
+std::optional<std::string> find_lost_submount(const MountLocation& dead) {
+  const char* path = std::getenv(kSubmountVariable);
+  return path != nullptr ? path : find_submount(dead);
 }
 
 std::vector<std::string> list_replaced_flags() {

@@ -45,6 +45,9 @@ std::optional<int> try_run_supervisor(const std::string& mount_point,
 // That can have been unmounted since.
 std::optional<MountLocation> find_replaced_mount(
     const std::string& mount_point);
+// Returns the path of a mount that was inside `dead` when its daemon ended. No
+// path reaches it, so a replacement would uncover the directory below it.
+std::optional<std::string> find_lost_submount(const MountLocation& dead);
 // The options of that mount that override the arguments.
 std::vector<std::string> list_replaced_flags();
 

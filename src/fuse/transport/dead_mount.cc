@@ -1,20 +1,15 @@
 #include "fuse/transport/dead_mount.h"
 
-#include <linux/mount.h>
 #include <sys/mount.h>
 #include <sys/statfs.h>
-#include <sys/syscall.h>
 
 #include <filesystem>
 
+#include "fuse/transport/mount_replacement.h"
 #include "system/descriptor.h"
-#include "system/kernel_features.h"
 
 namespace arenafs::fuse {
 namespace {
-
-// MOVE_MOUNT_BENEATH, which older headers lack.
-constexpr unsigned kBeneathFlag = 0x200;
 
 // The result does not follow a later change of the path.
 std::string get_link_path(const Descriptor& descriptor) {
@@ -64,16 +59,7 @@ void detach_dead_mount(const MountLocation& mount) {
 Result<void> replace_dead_mount(const MountLocation& dead, int root) {
   const Descriptor target = open_dead_mount(dead);
   if (target.get() < 0) return make_unmounted_error(dead);
-  const auto move_mount = [&](unsigned flags) {
-    return syscall(SYS_move_mount, root, "", target.get(), "",
-                   MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH | flags) ==
-           0;
-  };
-  const bool is_replaced =
-      may_use_newer_kernel_features() && move_mount(kBeneathFlag)
-          ? umount2(get_link_path(target).c_str(), MNT_DETACH) == 0
-          : move_mount(/*flags=*/0);
-  if (is_replaced) return {};
+  if (replace_mount(dead, target.get(), root)) return {};
   return make_error(ErrorCode::kIoError,
                     "cannot replace the dead mount at {}: {}", dead.path,
                     describe_errno(errno));

@@ -17,9 +17,7 @@ bool is_dead_mount(const MountLocation& mount);
 // Has no effect unless is_dead_mount().
 void detach_dead_mount(const MountLocation& mount);
 
-// Attaches the detached mount `root` at the path of `dead`, which leads to one
-// of the two at every instant. Before Linux 6.5, `dead` stays below it. Fails
-// if `dead` has been unmounted.
+// As replace_mount(). Fails unless is_dead_mount().
 Result<void> replace_dead_mount(const MountLocation& dead, int root);
 
 Error make_unmounted_error(const MountLocation& dead);

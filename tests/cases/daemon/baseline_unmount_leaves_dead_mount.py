@@ -17,8 +17,6 @@ from case_mount_helper import find_daemon_id, install_helper
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from harness import wait_until
 
-OPEN_BUG = "G4"
-
 
 def run_case():
     os.environ["ARENAFS_BASELINE_KERNEL"] = "1"

@@ -12,7 +12,6 @@ from case_preload import compile_program
 from case_setup import (ARENAFS, IS_CONTROL, TRIGGER_NOT_REACHED, assert_correct, run_and_exit,
                         start_mounts)
 
-OPEN_BUG = "J34"
 SOURCE = r"""
 #include <setjmp.h>
 #include <signal.h>
