@@ -48,3 +48,15 @@ Found by an independent test of the group's limit, by a model.
 
 **Fix.** Only the voters that have answered their last heartbeat or vote count, because only they can form the majority. Sending all limits to the followers was rejected
 without a trial: a restart of every replica would lose them, and a dead large replica would still count. The case passes.
+
+## The freed pages of a table
+
+**Cause.** Each table had its own pool, which kept its pages until a restart. After the deletion of one kind of row, another kind could take the whole limit again.
+
+**Fix.** All tables take their pages from one set of 2 MiB chunks, and an empty chunk returns to the kernel. Returning chunks alone would not suffice, because a few surviving rows keep each one.
+
+**Test.** `ReusesThePagesThatAnotherMapHasFreed`.
+
+**Cost.** One uncontended mutex per page of rows.
+
+**What remains.** Long names and attribute values come from the allocator of the process. A table cannot use what they have freed, and they cannot use a chunk that still has a page.

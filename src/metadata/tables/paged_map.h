@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "metadata/tables/page_pool.h"
+#include "metadata/tables/visit_counter.h"
 
 namespace arenafs::metadata {
 
@@ -52,8 +53,12 @@ class PagedMap {
       return {page_->keys[index_], page_->get_row(index_)};
     }
     pointer operator->() const { return {**this}; }
-    const_iterator& operator++() { return *this = {page_, index_ + 1}; }
+    const_iterator& operator++() {
+      ++visited_row_count;
+      return *this = {page_, index_ + 1};
+    }
     const_iterator& operator--() {
+      ++visited_row_count;
       if (index_ == 0) {
         page_ = page_->previous;
         index_ = page_->row_count;
@@ -126,6 +131,9 @@ class PagedMap {
   ~PagedMap() {
     while (last_page_ != nullptr) {
       allocator_.delete_object(std::exchange(last_page_, last_page_->previous));
+    }
+    for (const std::vector<Page*>& batch : free_batches_) {
+      for (Page* page : batch) allocator_.deallocate_object(page);
     }
   }
 
@@ -331,6 +339,7 @@ class PagedMap {
   }
 
   Page* find_page(const Key& key) const {
+    ++visited_row_count;
     // New inodes, and so most mutations, have the highest keys.
     if (last_page_ == first_page_ || !(key < last_page_->keys[0]))
       return last_page_;

@@ -119,5 +119,21 @@ TEST(PagedMapTest, PagesStayDense) {
   EXPECT_LT(ascending.get_page_count(), kFullPageCount / 4);
 }
 
+TEST(PagedMapTest, ReusesThePagesThatAnotherMapHasFreed) {
+  constexpr uint64_t kRowCount = 2'000'000;
+  const size_t initial_size = get_page_memory_size();
+  PagedMap<uint64_t, uint64_t> first;
+  for (uint64_t key = 0; key < kRowCount; ++key) first.append_row(key, 0);
+  const size_t full_size = get_page_memory_size();
+  ASSERT_GT(full_size, initial_size + kRowCount * sizeof(uint64_t));
+  for (uint64_t key = 0; key < kRowCount; ++key) {
+    if (key % 1000 != 0) first.erase_row(key);
+  }
+  PagedMap<uint64_t, int64_t> second;
+  for (uint64_t key = 0; key < kRowCount * 9 / 10; ++key)
+    second.append_row(key, 0);
+  EXPECT_LE(get_page_memory_size(), full_size);
+}
+
 }  // namespace
 }  // namespace arenafs::metadata
