@@ -1,9 +1,12 @@
 #include "metadata/members.h"
 
+#include <algorithm>
+#include <array>
 #include <iterator>
+#include <optional>
+#include <vector>
 
 #include "metadata/invariants/invariants.h"
-#include "metadata/locks.h"
 
 namespace arenafs::metadata {
 namespace {
@@ -44,20 +47,43 @@ void check_grants(const State& state, Violations& violations) {
   }
 }
 
+using LockList = std::vector<std::pair<LockKey, LockRow>>;
+
+// `locks` are those of one inode. Those of one owner are disjoint, so each
+// overlap is between two owners.
+void check_conflicts(LockList locks, Violations& violations) {
+  std::sort(locks.begin(), locks.end(),
+            [](const auto& left, const auto& right) {
+              return left.first.first_offset < right.first.first_offset;
+            });
+  // By is_flock and is_exclusive: the highest offset of the earlier locks.
+  std::array<std::array<std::optional<uint64_t>, 2>, 2> last_offsets;
+  for (const auto& [key, row] : locks) {
+    auto& [shared, exclusive] = last_offsets.at(key.is_flock ? 1 : 0);
+    violations.expect_harmless(
+        exclusive < key.first_offset &&
+            (!row.is_exclusive || shared < key.first_offset),
+        "lock on inode_id={} at first_offset={} conflicts with another",
+        key.inode_id, key.first_offset);
+    std::optional<uint64_t>& last_offset =
+        row.is_exclusive ? exclusive : shared;
+    last_offset = std::max(last_offset.value_or(0), row.last_offset);
+  }
+}
+
 void check_locks(const State& state, Violations& violations) {
+  LockList locks;
   for (const auto& [key, row] : state.locks.get_rows()) {
     violations.expect_true(
         state.inodes.find_row(key.inode_id) != nullptr &&
             is_unreleased(state, key.generation),
         "lock on inode_id={} of generation={} has no inode or no member",
         key.inode_id, key.generation);
-    violations.expect_harmless(
-        list_lock_conflicts(state, key.generation, describe_lock(key, row),
-                            /*max_count=*/1)
-            .empty(),
-        "lock on inode_id={} at first_offset={} conflicts with another",
-        key.inode_id, key.first_offset);
+    if (!locks.empty() && locks.back().first.inode_id != key.inode_id)
+      check_conflicts(std::exchange(locks, {}), violations);
+    locks.emplace_back(key, row);
   }
+  check_conflicts(std::move(locks), violations);
 }
 
 }  // namespace
