@@ -20,4 +20,4 @@ in small commands. The budget depends only on the tables, so the replicas agree.
 **Cost.** In the state machine, 170,000 files with two names took 89 to 115 ms of CPU time, and the refusal of a million 160 to 163 ms (three runs each, on a busy machine).
 A refused rename used to succeed after its stall, and is now a copy that is not atomic. It also fails for a directory of over a million entries without a hard link, if the volume has as many hard-linked files elsewhere.
 
-**Open.** An administrator's `quota set` makes the same count without a budget, because no copy could replace it. It keeps the id N190.
+An administrator's `quota set` makes the same count [in steps](bug-unbounded-quota-set.md).

@@ -28,17 +28,19 @@ void visit_parts(const proto::Commit& request, uint64_t start, uint64_t end,
 
 // Returns the position at which the step from `start` ends, unless it is the
 // last one.
-std::optional<uint64_t> find_step_end(const State& state, const InodeRow& inode,
+std::optional<uint64_t> find_step_end(const Context& context,
+                                      const InodeRow& inode,
                                       const proto::Commit& request,
                                       uint64_t start) {
   std::optional<uint64_t> end;
   uint64_t position = start;
-  size_t remaining_count = kMaxErasedSliceCount;
+  size_t remaining_count =
+      compute_erase_limit(context, InodeId{request.inode_id()});
   const auto count_slices = [&](const proto::Slice& slice,
                                 uint64_t skipped_length, uint64_t length) {
     const uint64_t offset = slice.file_offset() + skipped_length;
     const std::vector<FileSlice> covered =
-        list_slices(state, InodeId{request.inode_id()}, offset,
+        list_slices(context.state, InodeId{request.inode_id()}, offset,
                     std::min(offset + length, inode.size), remaining_count + 1);
     if (covered.size() > remaining_count) {
       end = position + std::max(covered.back().file_offset, offset) - offset;
@@ -59,7 +61,7 @@ uint64_t get_partial_commit_length(const State& state, InodeId inode_id) {
   return lease == nullptr ? 0 : lease->partial_commit_length;
 }
 
-std::optional<CommitStep> plan_commit_step(const State& state,
+std::optional<CommitStep> plan_commit_step(const Context& context,
                                            const InodeRow& inode,
                                            const proto::Commit& request) {
   // A mount sends each hole in a commit of its own.
@@ -68,9 +70,9 @@ std::optional<CommitStep> plan_commit_step(const State& state,
     return std::nullopt;
   }
   const uint64_t start =
-      get_partial_commit_length(state, InodeId{request.inode_id()});
+      get_partial_commit_length(context.state, InodeId{request.inode_id()});
   const std::optional<uint64_t> end =
-      find_step_end(state, inode, request, start);
+      find_step_end(context, inode, request, start);
   if (start == 0 && !end) return std::nullopt;
 
   CommitStep step{request, end.value_or(0)};

@@ -24,7 +24,7 @@ struct CommitStep {
 uint64_t get_partial_commit_length(const State& state, InodeId inode_id);
 
 // Returns nothing if `request`, whose slices are valid, needs only one command.
-std::optional<CommitStep> plan_commit_step(const State& state,
+std::optional<CommitStep> plan_commit_step(const Context& context,
                                            const InodeRow& inode,
                                            const proto::Commit& request);
 

@@ -241,9 +241,8 @@ std::optional<std::string> find_path(const State& state, InodeId inode_id) {
 }
 
 std::string truncate_path(std::string path) {
-  constexpr size_t kMaxListedLength = 4096;
-  if (path.size() > kMaxListedLength) {
-    path.replace(0, path.size() - kMaxListedLength, "...");
+  if (path.size() > kMaxListedPathLength) {
+    path.replace(0, path.size() - kMaxListedPathLength, "...");
   }
   return path;
 }

@@ -76,8 +76,9 @@ LinkRange get_links(const State& state, InodeId inode_id, InodeId parent_id);
 std::optional<EntryKey> find_first_link(const State& state, InodeId inode_id);
 // Returns the absolute path through find_first_link(), if the inode has links.
 std::optional<std::string> find_path(const State& state, InodeId inode_id);
-// Replaces all but the last 4,096 bytes with "...". A tree can be deep enough
-// for one path to exceed a message.
+inline constexpr size_t kMaxListedPathLength = 4096;
+// Replaces all but the last kMaxListedPathLength bytes with "...". A tree can
+// be deep enough for one path to exceed a message.
 std::string truncate_path(std::string path);
 
 // Returns kStaleInode if `expected_id` is an inode that has a link and is not

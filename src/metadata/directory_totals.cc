@@ -2,6 +2,9 @@
 
 #include <sys/stat.h>
 
+#include "metadata/directory_depth.h"
+#include "metadata/quota_preparation.h"
+
 namespace arenafs::metadata {
 namespace {
 
@@ -46,16 +49,31 @@ Totals get_unlinked_totals(const State& state, InodeId inode_id) {
           .unlinked_file_count = 1};
 }
 
+// Returns the directory or its nearest ancestor with a quota, or zero.
+InodeId find_innermost_quota(const State& state, InodeId directory_id) {
+  if (state.quotas.get_rows().empty()) return kNoDirectory;
+  while (directory_id != kNoDirectory &&
+         state.quotas.find_row(directory_id) == nullptr) {
+    directory_id = state.directories.get_row(directory_id).parent_id;
+  }
+  return directory_id;
+}
+
 // Passes the unlinked files of a removed directory to a quota above it. The
 // ancestors' totals no longer include them.
 void recharge_unlinked_files(State& state, const Transfer& removal) {
   if (removal.totals.unlinked_file_count == 0) return;
+  const InodeId quota_id = find_innermost_quota(state, removal.source_id);
+  Totals totals;
   for (const InodeId inode_id : state.indexes.unlinked_inode_ids) {
     const InodeId* charged_id = state.charged_directories.find_row(inode_id);
     if (charged_id == nullptr || *charged_id != removal.inode_id) continue;
+    totals += get_unlinked_totals(state, inode_id);
     state.charged_directories.erase_row(inode_id);
-    charge_unlinked_file(state, inode_id, removal.source_id);
+    if (quota_id != kNoDirectory)
+      state.charged_directories.put_row(inode_id, quota_id);
   }
+  add_to_ancestors(state, quota_id, totals);
 }
 
 }  // namespace
@@ -92,7 +110,9 @@ Transfer plan_move(const State& state, const EntrySlot& slot,
 
 void apply_transfer(State& state, const Transfer& transfer) {
   const InodeId inode_id = transfer.inode_id;
+  invalidate_prepared_counts(state, transfer);
   if (transfer.source_id != transfer.target_id) {
+    if (transfer.totals.directory_count > 0) transfer_height(state, transfer);
     add_to_ancestors(state, transfer.source_id, -transfer.totals);
     add_to_ancestors(state, transfer.target_id, transfer.totals);
   }
@@ -115,13 +135,10 @@ void apply_transfer(State& state, const Transfer& transfer) {
 
 void charge_unlinked_file(State& state, InodeId inode_id,
                           InodeId directory_id) {
-  if (state.quotas.get_rows().empty()) return;
-  while (state.quotas.find_row(directory_id) == nullptr) {
-    directory_id = state.directories.get_row(directory_id).parent_id;
-    if (directory_id == kNoDirectory) return;
-  }
-  state.charged_directories.put_row(inode_id, directory_id);
-  add_to_ancestors(state, directory_id, get_unlinked_totals(state, inode_id));
+  const InodeId quota_id = find_innermost_quota(state, directory_id);
+  if (quota_id == kNoDirectory) return;
+  state.charged_directories.put_row(inode_id, quota_id);
+  add_to_ancestors(state, quota_id, get_unlinked_totals(state, inode_id));
 }
 
 void release_unlinked_file(State& state, InodeId inode_id) {

@@ -82,6 +82,8 @@ struct Effects {
   std::vector<Generation> fenced_generations;
   // By ReleaseMember or Leave.
   std::vector<Generation> released_generations;
+  // Set instead if leases or locks remain for a further ReleaseMember.
+  std::optional<Generation> partly_released_generation;
   // Fences that the last LUN has now confirmed.
   std::vector<Generation> confirmed_generations;
 

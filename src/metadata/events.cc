@@ -7,6 +7,7 @@
 
 #include "metadata/directories.h"
 #include "metadata/inodes.h"
+#include "metadata/path_cache.h"
 
 namespace arenafs::metadata {
 namespace {
@@ -104,6 +105,23 @@ uint64_t find_first_key(const State& state, EventClass event_class,
   return row->first;
 }
 
+void append_file_event(Context& context, PathCache& paths,
+                       Generation generation, InodeId inode_id,
+                       std::string_view cause, EventClass event_class) {
+  proto::Event event;
+  if (event_class == EventClass::kFailedRead) {
+    event.set_kind(proto::Event::FAILED_READ);
+  } else {
+    EventSummaryRow& summary = context.state.globals.event_summary;
+    ++summary.failed_close_count;
+    summary.last_failed_close_time = context.time;
+    event.set_kind(proto::Event::FAILED_CLOSE);
+  }
+  event.set_path(paths.find_truncated_path(inode_id).value_or(
+      fmt::format("(unlinked inode {})", inode_id)));
+  append_event(context, event_class, generation, cause, std::move(event));
+}
+
 }  // namespace
 
 uint64_t record_fence(Context& context, Generation generation,
@@ -118,19 +136,18 @@ uint64_t record_fence(Context& context, Generation generation,
 void record_failed_close(Context& context, Generation generation,
                          InodeId inode_id, std::string_view cause,
                          EventClass event_class) {
-  proto::Event event;
-  if (event_class == EventClass::kFailedRead) {
-    event.set_kind(proto::Event::FAILED_READ);
-  } else {
-    EventSummaryRow& summary = context.state.globals.event_summary;
-    ++summary.failed_close_count;
-    summary.last_failed_close_time = context.time;
-    event.set_kind(proto::Event::FAILED_CLOSE);
+  PathCache paths(context.state);
+  append_file_event(context, paths, generation, inode_id, cause, event_class);
+}
+
+void record_failed_closes(Context& context, Generation generation,
+                          std::span<const InodeId> inode_ids,
+                          std::string_view cause) {
+  PathCache paths(context.state);
+  for (const InodeId inode_id : inode_ids) {
+    append_file_event(context, paths, generation, inode_id, cause,
+                      EventClass::kLostWrite);
   }
-  event.set_path(truncate_path(
-      find_path(context.state, inode_id)
-          .value_or(fmt::format("(unlinked inode {})", inode_id))));
-  append_event(context, event_class, generation, cause, std::move(event));
 }
 
 void record_confirmation(Context& context, uint64_t event_id) {

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "metadata/context.h"
@@ -33,6 +34,11 @@ uint64_t record_fence(Context& context, Generation generation,
 void record_failed_close(Context& context, Generation generation,
                          InodeId inode_id, std::string_view cause,
                          EventClass event_class = EventClass::kLostWrite);
+
+// The same for many files, with one walk over their directories.
+void record_failed_closes(Context& context, Generation generation,
+                          std::span<const InodeId> inode_ids,
+                          std::string_view cause);
 
 // Sets the confirmation time, unless the event has been discarded.
 void record_confirmation(Context& context, uint64_t event_id);

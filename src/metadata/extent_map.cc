@@ -4,6 +4,7 @@
 #include <iterator>
 #include <limits>
 
+#include "metadata/directory_snapshots/catalog.h"
 #include "metadata/directory_totals.h"
 #include "metadata/inodes.h"
 #include "metadata/pending_holes.h"
@@ -65,14 +66,25 @@ std::vector<FileSlice> list_slices(const State& state, InodeId inode_id,
   return slices;
 }
 
-uint64_t find_erase_start(const State& state, InodeId inode_id, uint64_t start,
-                          uint64_t end) {
+size_t compute_erase_limit(const Context& context, InodeId inode_id) {
+  if (context.rules_version < 8) return kMaxErasedSliceCount;
+  const size_t root_count =
+      list_covering_snapshots(context.state, inode_id).size();
+  return std::max(kMinEraseLimit,
+                  kMaxErasedSliceCount / std::max<size_t>(root_count, 1));
+}
+
+uint64_t find_erase_start(const Context& context, InodeId inode_id,
+                          uint64_t start, uint64_t end) {
   if (start >= end) return start;
   const auto slices =
-      state.slices.get_range({inode_id, start}, {inode_id, end - 1});
+      context.state.slices.get_range({inode_id, start}, {inode_id, end - 1});
   size_t slice_count = 0;
+  size_t max_count = kMaxErasedSliceCount;
   for (auto slice = slices.end(); slice != slices.begin(); --slice) {
-    if (slice_count++ == kMaxErasedSliceCount) return slice->first.file_offset;
+    if (slice_count == kMinEraseLimit)
+      max_count = compute_erase_limit(context, inode_id);
+    if (slice_count++ == max_count) return slice->first.file_offset;
   }
   return start;
 }

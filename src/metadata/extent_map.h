@@ -33,10 +33,16 @@ std::vector<FileSlice> list_visible_slices(const State& state, InodeId inode_id,
                                            uint64_t start, uint64_t end,
                                            size_t max_count);
 
-// Returns `start`, or a later offset if more than kMaxErasedSliceCount slices
+inline constexpr size_t kMinEraseLimit = 256;
+// Returns the slices of the file that one command may erase. Each directory
+// whose snapshots contain the file saves a copy of each, so they share
+// kMaxErasedSliceCount.
+size_t compute_erase_limit(const Context& context, InodeId inode_id);
+
+// Returns `start`, or a later offset if more than compute_erase_limit() slices
 // start in [start, end).
-uint64_t find_erase_start(const State& state, InodeId inode_id, uint64_t start,
-                          uint64_t end);
+uint64_t find_erase_start(const Context& context, InodeId inode_id,
+                          uint64_t start, uint64_t end);
 
 // Returns the slices that reference an extent. find_path() resolves each.
 IteratorRange<Table<ExtentOwner, EmptyRow>::Map::const_iterator>

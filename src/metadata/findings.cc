@@ -7,6 +7,7 @@
 #include "metadata/directories.h"
 #include "metadata/extent_users.h"
 #include "metadata/inodes.h"
+#include "metadata/row_budget.h"
 
 namespace arenafs::metadata {
 namespace {
@@ -84,8 +85,9 @@ proto::FindingPage list_findings(const State& state,
                                  const proto::FindingCursor& cursor) {
   proto::FindingPage page;
   size_t size = 0;
+  const PageBudget budget;
   visit_file_damages(state, cursor, [&](const FileDamage& damage) {
-    if (size >= kPageSize) {
+    if (size >= kPageSize || (size > 0 && budget.is_exhausted())) {
       proto::FindingCursor& next = *page.mutable_next_cursor();
       next.set_extent_address(damage.key.extent_address);
       next.set_extent_offset(damage.key.extent_offset);

@@ -9,12 +9,16 @@
 #include "metadata/events.h"
 #include "metadata/locks.h"
 #include "metadata/lun_routes.h"
+#include "metadata/row_budget.h"
 #include "metadata/space.h"
 #include "metadata/write_leases.h"
 #include "protocol/member_name.h"
 
 namespace arenafs::metadata {
 namespace {
+
+// What the release of one inode costs, in visited rows.
+constexpr uint64_t kRowsPerRelease = 4;
 
 // Returns a copy, so that the caller can change the index.
 template <typename Value>
@@ -153,10 +157,10 @@ Generation insert_member(Context& context, MemberRow member) {
 void fence_member(Context& context, Generation generation,
                   std::string_view cause) {
   State& state = context.state;
-  for (const InodeId inode_id :
-       list_member_values(state.indexes.leased_inodes, generation)) {
-    record_failed_close(context, generation, inode_id, "member was fenced");
-  }
+  record_failed_closes(
+      context, generation,
+      list_member_values(state.indexes.leased_inodes, generation),
+      "member was fenced");
   const uint64_t event_id = record_fence(context, generation, cause);
   state.members.edit_row(generation).fence_event_id = event_id;
   begin_fence(context, generation);
@@ -171,16 +175,27 @@ void remove_member(Context& context, Generation generation) {
 void release_member(Context& context, Generation generation) {
   State& state = context.state;
   const bool can_report_loss = !state.members.get_row(generation).has_left;
-  for (const InodeId inode_id :
-       list_member_values(state.indexes.leased_inodes, generation)) {
-    release_write_lease(context, inode_id);
-    if (can_report_loss) track_later_writes(context, inode_id);
+  RowBudget budget(context.rules_version >= 8 ? kStepRowCount : kMaxUint64);
+  // Returns the next inode of the member, unless the budget is exhausted.
+  const auto find_next = [&](const auto& index) -> std::optional<InodeId> {
+    const auto range = get_member_range(index, generation);
+    if (range.empty() || budget.is_exhausted()) return std::nullopt;
+    return range.begin()->second;
+  };
+  while (const auto inode_id = find_next(state.indexes.leased_inodes)) {
+    budget.charge_rows(kRowsPerRelease);
+    release_write_lease(context, *inode_id);
+    if (can_report_loss) track_later_writes(context, *inode_id);
   }
-  for (const InodeId inode_id :
-       list_member_values(state.indexes.locked_inodes, generation)) {
-    if (can_report_loss && has_page_lease(state, generation, inode_id))
-      track_later_writes(context, inode_id);
-    release_locks(context, generation, inode_id);
+  while (const auto inode_id = find_next(state.indexes.locked_inodes)) {
+    if (can_report_loss && has_page_lease(state, generation, *inode_id))
+      track_later_writes(context, *inode_id);
+    budget.charge_rows(kRowsPerRelease +
+                       release_locks(context, generation, *inode_id));
+  }
+  if (budget.is_exhausted()) {
+    context.effects.partly_released_generation = generation;
+    return;
   }
   state.members.edit_row(generation).is_released = true;
   context.effects.released_generations.push_back(generation);

@@ -34,7 +34,7 @@ bool erase_hidden_slices(Context& context, InodeId inode_id) {
   const std::optional<PendingHole> hole = find_pending_hole(state, inode_id);
   if (!hole) return true;
   const uint64_t start =
-      find_erase_start(state, inode_id, hole->start, hole->end);
+      find_erase_start(context, inode_id, hole->start, hole->end);
   FileEditor(context, inode_id).erase_range(start, hole->end);
   if (start != hole->start) return false;
   state.pending_holes.erase_row({inode_id, start});

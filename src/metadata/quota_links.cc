@@ -4,52 +4,11 @@
 #include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
 
+#include "metadata/quota_preparation.h"
+#include "metadata/subtree_filter.h"
+
 namespace arenafs::metadata {
 namespace {
-
-// What the update of one file in one quota costs, in visited rows.
-constexpr uint64_t kRowsPerQuotaLink = 4;
-
-// What a subtree has of one file, or a difference of that.
-struct LinkCounts {
-  int64_t name_count = 0;
-  // At most one.
-  int64_t charge_count = 0;
-};
-
-// By file.
-using LinkCountMap = absl::btree_map<InodeId, LinkCounts>;
-
-// Remembers which directories lie in a subtree. Accepts a cycle of parents.
-class SubtreeFilter {
- public:
-  SubtreeFilter(const State& state, InodeId root_id, RowBudget& budget)
-      : state_(state), budget_(budget), results_{{root_id, true}} {}
-
-  bool contains_directory(InodeId directory_id) {
-    path_.clear();
-    while (results_.try_emplace(directory_id, false).second) {
-      path_.push_back(directory_id);
-      const DirectoryRow* row = state_.directories.find_row(directory_id);
-      if (row != nullptr) directory_id = row->parent_id;
-    }
-    budget_.charge_rows(path_.size());
-    if (!results_[directory_id]) return false;
-    for (const InodeId path_id : path_) results_[path_id] = true;
-    return true;
-  }
-
- private:
-  const State& state_;
-  RowBudget& budget_;
-  absl::flat_hash_map<InodeId, bool> results_;
-  std::vector<InodeId> path_;
-};
-
-void count_name(LinkCounts& counts, InodeId parent_id, InodeId charged_id) {
-  ++counts.name_count;
-  if (parent_id == charged_id) counts.charge_count = 1;
-}
 
 LinkCountMap count_by_subtree(const State& state, InodeId root_id,
                               RowBudget& budget) {
@@ -66,7 +25,7 @@ LinkCountMap count_by_subtree(const State& state, InodeId root_id,
         stack.push_back(entry.inode_id);
       } else if (const InodeId* charged_id =
                      state.charged_directories.find_row(entry.inode_id)) {
-        count_name(counts[entry.inode_id], parent_id, *charged_id);
+        counts[entry.inode_id].add_name(parent_id, *charged_id);
       }
     }
   }
@@ -82,7 +41,7 @@ LinkCountMap count_by_file(const State& state, InodeId root_id,
     for (const auto& [link, row] : get_links(state, inode_id)) {
       if (!budget.charge_rows(1)) return counts;
       if (subtree.contains_directory(link.entry.parent_id)) {
-        count_name(counts[inode_id], link.entry.parent_id, charged_id);
+        counts[inode_id].add_name(link.entry.parent_id, charged_id);
       }
     }
   }
@@ -97,17 +56,6 @@ uint64_t count_hard_link_names(const State& state) {
       root == nullptr ? 0 : root->totals.get_inode_count();
   return state.charged_directories.get_rows().size() + name_count -
          std::min(name_count, inode_count);
-}
-
-// Returns the files with several links that have a name below `root_id`, or
-// only some if `budget` runs out.
-LinkCountMap count_links(const State& state, InodeId root_id,
-                         RowBudget& budget) {
-  const DirectoryRow* root = state.directories.find_row(root_id);
-  if (root == nullptr) return {};
-  return root->totals.get_inode_count() < count_hard_link_names(state)
-             ? count_by_subtree(state, root_id, budget)
-             : count_by_file(state, root_id, budget);
 }
 
 // Maps each quota that a move enters to 1, and each that it leaves to -1.
@@ -176,6 +124,15 @@ void add_uncharged_totals(Indexes& indexes, InodeId quota_id,
 }
 
 }  // namespace
+
+LinkCountMap count_links(const State& state, InodeId root_id,
+                         RowBudget& budget) {
+  const DirectoryRow* root = state.directories.find_row(root_id);
+  if (root == nullptr) return {};
+  return root->totals.get_inode_count() < count_hard_link_names(state)
+             ? count_by_subtree(state, root_id, budget)
+             : count_by_file(state, root_id, budget);
+}
 
 LinkChanges plan_link_changes(const State& state,
                               std::initializer_list<Transfer> transfers) {
@@ -255,14 +212,19 @@ std::vector<InodeId> list_uncharged_quotas(const State& state,
   for (const auto& [key, count] :
        get_key_range(state.indexes.extra_link_counts, {inode_id, InodeId{}},
                      {inode_id, InodeId{kMaxUint64}})) {
-    if (!is_in_subtree(state, inode_id, key.second)) {
+    if (!state.quota_preparations.contains(key.second))
       quota_ids.push_back(key.second);
-    }
   }
+  if (quota_ids.empty()) return quota_ids;
+  visit_quotas(state, find_charged_directory(state, inode_id),
+               [&](InodeId quota_id, const auto&...) {
+                 std::erase(quota_ids, quota_id);
+               });
   return quota_ids;
 }
 
 void add_uncharged_bytes(State& state, InodeId inode_id, uint64_t byte_count) {
+  invalidate_prepared_counts(state, inode_id);
   for (const InodeId quota_id : list_uncharged_quotas(state, inode_id)) {
     add_uncharged_totals(state.indexes, quota_id, {.used_bytes = byte_count});
   }

@@ -17,6 +17,28 @@ namespace arenafs::metadata {
 // journal/bug-unbounded-quota-rename.md.
 inline constexpr uint64_t kMaxRenameRowCount = uint64_t{1} << 20;
 
+// What the update of one file in one quota costs, in visited rows.
+inline constexpr uint64_t kRowsPerQuotaLink = 4;
+
+// What a subtree has of one file, or a difference of that.
+struct LinkCounts {
+  int64_t name_count = 0;
+  // At most one.
+  int64_t charge_count = 0;
+
+  void add_name(InodeId parent_id, InodeId charged_id) {
+    ++name_count;
+    if (parent_id == charged_id) charge_count = 1;
+  }
+};
+// By file.
+using LinkCountMap = absl::btree_map<InodeId, LinkCounts>;
+
+// Returns the files with several links that have a name below `root_id`, or
+// only some if `budget` runs out.
+LinkCountMap count_links(const State& state, InodeId root_id,
+                         RowBudget& budget);
+
 // The effect of a change of names on Indexes::extra_link_counts and
 // Indexes::uncharged_totals.
 struct LinkChanges {

@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "metadata/directory_snapshots/catalog.h"
 #include "metadata/inodes.h"
+#include "metadata/path_cache.h"
 #include "metadata/state_machine.h"
 #include "protocol/quota.h"
 
@@ -78,11 +79,11 @@ std::optional<uint64_t> find_least_room(const State& state, InodeId inode_id,
 }
 
 // Requires a known inode. Returns the size of the addition.
-size_t append_usage(const State& state, InodeId inode_id,
+size_t append_usage(const State& state, PathCache& paths, InodeId inode_id,
                     proto::QuotaList& list) {
   proto::DirectoryUsage& usage = *list.add_directories() =
       get_directory_usage(state, inode_id).get_value();
-  usage.set_path(truncate_path(find_path(state, inode_id).value_or("")));
+  usage.set_path(paths.find_truncated_path(inode_id).value_or(""));
   return usage.ByteSizeLong();
 }
 
@@ -235,10 +236,11 @@ Result<proto::QuotaList> list_covering_quotas(const State& state,
                                               InodeId inode_id) {
   RETURN_IF_ERROR(find_inode(state, inode_id));
   proto::QuotaList list;
-  append_usage(state, inode_id, list);
+  PathCache paths(state);
+  append_usage(state, paths, inode_id, list);
   visit_quotas(state, find_charged_directory(state, inode_id),
                [&](InodeId quota_id, const Totals&, const QuotaRow&) {
-                 append_usage(state, quota_id, list);
+                 append_usage(state, paths, quota_id, list);
                });
   return list;
 }
@@ -247,9 +249,12 @@ proto::QuotaList list_quotas(const State& state, InodeId after_id) {
   const auto& rows = state.quotas.get_rows();
   proto::QuotaList list;
   size_t page_size = 0;
+  PathCache paths(state);
+  const PageBudget budget;
   for (auto row = rows.upper_bound(after_id);
-       row != rows.end() && page_size < kListPageSize; ++row) {
-    page_size += append_usage(state, row->first, list);
+       row != rows.end() && page_size < kListPageSize && !budget.is_exhausted();
+       ++row) {
+    page_size += append_usage(state, paths, row->first, list);
   }
   return list;
 }

@@ -1,6 +1,7 @@
 #include "metadata/state.h"
 
 #include "metadata/backup_arenas.h"
+#include "metadata/directory_depth.h"
 #include "metadata/directory_snapshots/saved_rows.h"
 #include "metadata/extent_map.h"
 #include "metadata/quota_links.h"
@@ -118,6 +119,7 @@ Indexes build_indexes(const State& state) {
       index_row(state, indexes, key, row);
     }
   });
+  index_heights(state, indexes);
   return indexes;
 }
 

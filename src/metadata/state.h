@@ -60,6 +60,9 @@ struct Indexes {
   // the files with a name there whose charge is elsewhere.
   absl::btree_map<QuotaLinkKey, uint64_t> extra_link_counts;
   absl::btree_map<InodeId, Totals> uncharged_totals;
+  // By directory and height: the number of its subdirectories whose subtrees
+  // have that many levels. See directory_depth.h.
+  absl::btree_map<std::pair<InodeId, uint64_t>, uint64_t> subdirectory_heights;
 
   // Arenas with a row, free bytes and no grant, that are not withheld.
   absl::btree_set<GrantableArena> grantable_arenas;
@@ -99,6 +102,18 @@ struct Indexes {
   uint64_t trash_bytes = 0;
 
   bool operator==(const Indexes&) const = default;
+};
+
+// See quota_preparation.h.
+struct QuotaPreparation {
+  // The counts of lower files are correct, except those of `stale_file_ids`.
+  InodeId next_file_id{};
+  absl::btree_set<InodeId> stale_file_ids;
+  // The files that will form Indexes::uncharged_totals, and their sum.
+  absl::btree_map<InodeId, uint64_t> uncharged_sizes;
+  uint64_t uncharged_bytes = 0;
+  // The time of the last step.
+  int64_t step_seconds = 0;
 };
 
 struct State {
@@ -181,6 +196,8 @@ struct State {
   Table<InodeId, std::string> data_losses;
 
   Indexes indexes;
+  // By directory. Snapshots omit them, so they can differ between replicas.
+  absl::btree_map<InodeId, QuotaPreparation> quota_preparations;
 
   // For the replay of commands with rules_version 1, whose grants depended on
   // them. Snapshots omit both. See journal/bug-move-before-adoption.md.
@@ -274,7 +291,7 @@ template <typename Key, typename Row>
 void index_row(const State& /*state*/, Indexes& /*indexes*/, const Key& /*key*/,
                const Row& /*row*/) {}
 
-// Calls index_row() for every row.
+// Calls index_row() for every row, and index_heights().
 Indexes build_indexes(const State& state);
 
 // Returns the pairs of an index whose first element is `generation`.

@@ -12,6 +12,7 @@
 #include "metadata/lun_removal.h"
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
+#include "metadata/quota_preparation.h"
 
 namespace arenafs::metadata {
 namespace {
@@ -104,6 +105,9 @@ Result<proto::MetadataResponse> dispatch_command(
                        apply_set_quota(context, command.set_quota()));
       break;
     }
+    case proto::Command::kPrepareQuota:
+      prepare_quota(context, InodeId{command.prepare_quota()});
+      break;
     case proto::Command::kBeginStoreEpoch:
       RETURN_IF_ERROR(apply_begin_store_epoch(context));
       if (command.begin_store_epoch().has_retired_names()) {
@@ -188,6 +192,7 @@ CommandOutcome StateMachine::apply_command(uint64_t log_index,
                   command.rules_version(),
                   command.state_size_limit()};
   outcome.result = dispatch_command(context, command);
+  expire_quota_preparations(context);
   replay_verifier_.record_command(*state_, command, outcome);
   return outcome;
 }

@@ -17,7 +17,7 @@ bool erase_truncated_slices(Context& context, InodeId inode_id) {
   FileEditor editor(context, inode_id);
   InodeRow& inode = editor.get_inode();
   const uint64_t start =
-      find_erase_start(context.state, inode_id, inode.size, kMaxFileSize);
+      find_erase_start(context, inode_id, inode.size, kMaxFileSize);
   const std::optional<InodeId> copy_id =
       keep_truncated_slices(context, inode_id, start);
   editor.erase_range(start, kMaxFileSize);

@@ -6,6 +6,8 @@
 
 #include "metadata/directories.h"
 #include "metadata/inodes.h"
+#include "metadata/path_cache.h"
+#include "metadata/row_budget.h"
 #include "protocol/directory_snapshot.h"
 
 namespace arenafs::metadata {
@@ -42,8 +44,22 @@ InodeId get_parent_id(const State& state, InodeId directory_id) {
   return directory == nullptr ? InodeId{} : directory->parent_id;
 }
 
-std::string get_listed_path(const State& state, InodeId inode_id) {
-  return truncate_path(find_path(state, inode_id).value_or(""));
+proto::DirectorySnapshot make_description(const State& state, PathCache& paths,
+                                          SnapshotId snapshot_id) {
+  const DirectorySnapshotRow& row =
+      state.directory_snapshots.get_row(snapshot_id);
+  proto::DirectorySnapshot snapshot;
+  snapshot.set_id(to_integer(snapshot_id));
+  snapshot.set_root_id(to_integer(row.root_id));
+  snapshot.set_name(row.name);
+  store_time(row.time, *snapshot.mutable_time());
+  snapshot.set_used_bytes(row.totals.used_bytes);
+  snapshot.set_file_count(row.totals.file_count);
+  snapshot.set_directory_count(row.totals.directory_count);
+  snapshot.set_replaced_bytes(row.replaced_bytes);
+  snapshot.set_period_seconds(row.period_seconds);
+  snapshot.set_path(paths.find_truncated_path(row.root_id).value_or(""));
+  return snapshot;
 }
 
 }  // namespace
@@ -135,20 +151,8 @@ CoveringSnapshots list_covering_snapshots(const State& state,
 
 proto::DirectorySnapshot describe_snapshot(const State& state,
                                            SnapshotId snapshot_id) {
-  const DirectorySnapshotRow& row =
-      state.directory_snapshots.get_row(snapshot_id);
-  proto::DirectorySnapshot snapshot;
-  snapshot.set_id(to_integer(snapshot_id));
-  snapshot.set_root_id(to_integer(row.root_id));
-  snapshot.set_name(row.name);
-  store_time(row.time, *snapshot.mutable_time());
-  snapshot.set_used_bytes(row.totals.used_bytes);
-  snapshot.set_file_count(row.totals.file_count);
-  snapshot.set_directory_count(row.totals.directory_count);
-  snapshot.set_replaced_bytes(row.replaced_bytes);
-  snapshot.set_period_seconds(row.period_seconds);
-  snapshot.set_path(get_listed_path(state, row.root_id));
-  return snapshot;
+  PathCache paths(state);
+  return make_description(state, paths, snapshot_id);
 }
 
 proto::DirectorySnapshotResponse list_snapshots(
@@ -157,12 +161,17 @@ proto::DirectorySnapshotResponse list_snapshots(
     return request.root_id() == 0 || root_id == InodeId{request.root_id()};
   };
   proto::DirectorySnapshotResponse response;
+  PathCache paths(state);
+  const PageBudget budget;
   const auto& rows = state.directory_snapshots.get_rows();
   for (auto row = rows.upper_bound(SnapshotId{request.after_id()});
        row != rows.end(); ++row) {
     if (row->second.is_deleted || !is_selected(row->second.root_id)) continue;
-    if (response.snapshots_size() == kSnapshotsPerPage) return response;
-    *response.add_snapshots() = describe_snapshot(state, row->first);
+    if (response.snapshots_size() == kSnapshotsPerPage ||
+        (!response.snapshots().empty() && budget.is_exhausted())) {
+      return response;
+    }
+    *response.add_snapshots() = make_description(state, paths, row->first);
   }
   response.set_is_last_page(true);
   for (const auto& [key, row] : state.snapshot_schedules.get_rows()) {
@@ -171,7 +180,7 @@ proto::DirectorySnapshotResponse list_snapshots(
     schedule.set_root_id(to_integer(key.root_id));
     schedule.set_period_seconds(key.period_seconds);
     schedule.set_keep_count(row.keep_count);
-    schedule.set_path(get_listed_path(state, key.root_id));
+    schedule.set_path(paths.find_truncated_path(key.root_id).value_or(""));
   }
   return response;
 }

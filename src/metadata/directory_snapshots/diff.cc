@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "metadata/directory_snapshots/view.h"
+#include "metadata/row_budget.h"
 
 namespace arenafs::metadata {
 namespace {
@@ -79,6 +80,7 @@ class PageBuilder {
         page.next_position = cookie;
         break;
       }
+      ++row_count_;
       add_path(join_path(parent_path, entry->name.get_text()));
     }
     if (page.next_position) {
@@ -95,7 +97,8 @@ class PageBuilder {
 
  private:
   bool is_full() const {
-    return row_count_ >= kRowsPerPage || size_ >= kPageSize;
+    return row_count_ >= kRowsPerPage || size_ >= kPageSize ||
+           (row_count_ > 0 && budget_.is_exhausted());
   }
 
   void add_path(const std::string& path) {
@@ -163,6 +166,7 @@ class PageBuilder {
   proto::DirectorySnapshotResponse response_;
   size_t row_count_ = 0;
   size_t size_ = 0;
+  PageBudget budget_;
 };
 
 // Whether the saved rows can omit differences below the path.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/quota_links.h"
 #include "metadata/state_machine.h"
 
 namespace arenafs::metadata {
@@ -27,7 +28,10 @@ std::vector<InvariantCheck> list_invariant_checks(const State& state) {
 std::vector<std::string> StateMachine::check_invariants() const {
   Violations violations;
   if (is_initialized()) {
-    violations.expect_true(state_->indexes == build_indexes(*state_),
+    Indexes indexes = state_->indexes;
+    for (const auto& [quota_id, preparation] : state_->quota_preparations)
+      erase_quota_links(indexes, quota_id);
+    violations.expect_true(indexes == build_indexes(*state_),
                            "the indexes differ from the tables");
     for (const InvariantCheck& check : list_invariant_checks(*state_)) {
       check(*state_, violations);

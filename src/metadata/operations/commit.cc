@@ -180,7 +180,7 @@ MutationOutcome punch_hole(Context& context, const InodeRow* inode,
   proto::Slice& hole = *request.mutable_slices(0);
   const uint64_t end = hole.file_offset() + hole.length();
   const uint64_t offset = hole.file_offset();
-  const uint64_t start = find_erase_start(context.state, inode_id, offset, end);
+  const uint64_t start = find_erase_start(context, inode_id, offset, end);
   hole.set_file_offset(start);
   hole.set_length(end - start);
   RETURN_IF_ERROR(change_file(context, inode, request));
@@ -233,7 +233,7 @@ MutationOutcome apply_commit(Context& context, const proto::Commit& request) {
     }
     if (is_lone_hole(request)) return punch_hole(context, inode, request);
     if (context.rules_version >= 2) {
-      if (const auto step = plan_commit_step(context.state, *inode, request))
+      if (const auto step = plan_commit_step(context, *inode, request))
         return apply_step(context, inode, *step);
     }
     RETURN_IF_ERROR(change_file(context, inode, request));

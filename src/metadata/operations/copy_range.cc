@@ -103,10 +103,12 @@ Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
                               uint64_t length) {
   const uint64_t source_offset = request.source_offset();
   const uint64_t target_offset = request.target_offset();
+  const size_t erase_limit =
+      compute_erase_limit(context, InodeId{request.target_id()});
   const std::vector<FileSlice> old_slices =
       list_slices(context.state, InodeId{request.target_id()}, target_offset,
-                  target_offset + length, kMaxErasedSliceCount + 1);
-  if (old_slices.size() > kMaxErasedSliceCount) {
+                  target_offset + length, erase_limit + 1);
+  if (old_slices.size() > erase_limit) {
     length = old_slices.back().file_offset - target_offset;
   }
   const SlicePage page = list_source_slices(context.state, request, length);

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "metadata/directories.h"
+#include "metadata/directory_depth.h"
 #include "metadata/extended_attributes.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
@@ -115,8 +116,10 @@ MutationOutcome apply_create(Context& context, const proto::Create& request) {
   }
   const InodeRow inode = make_inode(request, parent, default_acl);
   Transfer transfer = plan_link(state, InodeId{}, inode, parent_id);
-  if (!request.is_unnamed() && !request.ignores_quota())
+  if (!request.is_unnamed() && !request.ignores_quota()) {
+    RETURN_IF_ERROR(check_depth(context, transfer));
     RETURN_IF_ERROR(check_transfers(context, {transfer}));
+  }
   const InodeId inode_id = transfer.inode_id = insert_inode(context, inode);
   context.effects.changed_keys.push_back({inode_id});
   if (request.is_unnamed()) {

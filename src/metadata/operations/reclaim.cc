@@ -1,5 +1,6 @@
 #include <vector>
 
+#include "metadata/directory_depth.h"
 #include "metadata/directory_totals.h"
 #include "metadata/extended_attributes.h"
 #include "metadata/extent_map.h"
@@ -14,6 +15,9 @@
 
 namespace arenafs::metadata {
 namespace {
+
+// The updates of totals that cost as much as one erased row.
+constexpr size_t kAncestorsPerRow = 16;
 
 // The trash's entry of an unfinished truncation needs the remaining slices.
 bool has_truncation_copy(const State& state, InodeId inode_id) {
@@ -40,13 +44,16 @@ size_t reclaim_inode(Context& context, InodeId inode_id,
     erase_truncated_slices(context, inode_id);
     return kMaxErasedSliceCount;
   }
-  release_unlinked_file(state, inode_id);
   size_t row_count = 0;
+  const InodeId* charged_id = state.charged_directories.find_row(inode_id);
+  if (charged_id != nullptr && context.rules_version >= 8)
+    row_count = compute_depth(state, *charged_id) / kAncestorsPerRow;
+  release_unlinked_file(state, inode_id);
   if (find_trash_entry(state, inode_id)) {
-    row_count = release_inode_locks(context, inode_id) +
-                retain_inode(context, inode_id);
+    row_count += release_inode_locks(context, inode_id) +
+                 retain_inode(context, inode_id);
   } else {
-    row_count = erase_inode_rows(context, inode_id, max_slice_count);
+    row_count += erase_inode_rows(context, inode_id, max_slice_count);
     if (state.inodes.find_row(inode_id) != nullptr) return row_count;
   }
   state.indexes.unlinked_inode_ids.erase(inode_id);

@@ -4,6 +4,7 @@
 
 #include "metadata/data_loss.h"
 #include "metadata/directories.h"
+#include "metadata/directory_depth.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
 #include "metadata/quotas.h"
@@ -12,7 +13,7 @@
 namespace arenafs::metadata {
 namespace {
 
-// Bounds the retry record, which holds the keys. Depth has no limit.
+// Bounds the retry record, which holds the keys.
 constexpr size_t kMaxReadKeyCount = 1024;
 
 // Whether `inner` lies in the subtree of the inode that `outer` names.
@@ -82,7 +83,7 @@ Result<void> check_removals(Context& context, const proto::Rename& request,
   return check_deletable(context, target, S_ISDIR(source.file_type));
 }
 
-// Moves the charges of both inodes, unless a quota refuses.
+// Moves the charges of both inodes, unless a quota or the depth refuses.
 Result<void> transfer_charges(Context& context, const proto::Rename& request,
                               const EntrySlot& source,
                               const EntrySlot& target) {
@@ -93,6 +94,8 @@ Result<void> transfer_charges(Context& context, const proto::Rename& request,
     displaced = plan_move(
         state, target, request.exchange() ? source.key.parent_id : InodeId{});
   }
+  RETURN_IF_ERROR(check_depth(context, moved));
+  RETURN_IF_ERROR(check_depth(context, displaced));
   const bool is_bounded =
       context.rules_version >= 7 &&
       moved.totals.directory_count + displaced.totals.directory_count > 0;

@@ -126,7 +126,8 @@ MutationOutcome apply_set_attributes(Context& context,
     // The repetitions must not erase what another member writes meanwhile.
     needs_lease |= is_partial && !state.write_leases.find_row(inode_id);
   } else if (request.has_size() && request.size() != inode.size) {
-    inode.size = find_erase_start(state, inode_id, request.size(), inode.size);
+    inode.size =
+        find_erase_start(context, inode_id, request.size(), inode.size);
     FileEditor(context, inode_id).erase_range(inode.size, kMaxFileSize);
     is_partial = inode.size != request.size();
   }

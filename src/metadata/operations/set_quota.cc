@@ -1,4 +1,5 @@
 #include "metadata/operations/operations.h"
+#include "metadata/quota_preparation.h"
 #include "metadata/quotas.h"
 #include "protocol/quota.h"
 
@@ -22,7 +23,7 @@ Result<proto::QuotaList> apply_set_quota(Context& context,
     if (old_quota != nullptr) erase_quota_links(state.indexes, inode_id);
     state.quotas.erase_row(inode_id);
   } else {
-    if (old_quota == nullptr) index_quota_links(state, state.indexes, inode_id);
+    if (old_quota == nullptr) finish_quota_preparation(state, inode_id);
     state.quotas.put_row(inode_id, quota);
   }
   return list_covering_quotas(state, inode_id);

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "base/units.h"
+#include "metadata/directory_depth.h"
 #include "metadata/state.h"
 #include "metadata/tables/row_codec.h"
 
@@ -242,6 +243,7 @@ Result<StateMachine> SnapshotLoader::finish_loading() {
                         "snapshot has arena_size=0 for lun_id={}", lun_id);
     }
   }
+  index_heights(*progress.state, progress.state->indexes);
   return StateMachine(std::move(progress.state));
 }
 

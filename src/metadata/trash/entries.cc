@@ -122,7 +122,7 @@ std::optional<InodeId> record_truncation(Context& context, InodeId inode_id,
     state.truncation_copies.erase_row(inode_id);
     // The size changes only in the command that finishes the hole.
     const std::optional<PendingHole> hole = find_pending_hole(state, inode_id);
-    if (hole && find_erase_start(state, inode_id, hole->start, hole->end) !=
+    if (hole && find_erase_start(context, inode_id, hole->start, hole->end) !=
                     hole->start) {
       return std::nullopt;
     }

@@ -1,4 +1,5 @@
 #include "metadata/child_usage.h"
+#include "metadata/quota_preparation.h"
 #include "metadata/quotas.h"
 #include "metadata_server/requests/requests.h"
 
@@ -7,6 +8,12 @@ namespace arenafs::metadata_server {
 Task<Response> serve_quota_request(LeaderTerm& term,
                                    const proto::QuotaRequest& request) {
   if (request.has_set()) {
+    while (metadata::needs_quota_preparation(
+        *term.state.get_state(), InodeId{request.set().inode_id()})) {
+      proto::Command step;
+      step.set_prepare_quota(request.set().inode_id());
+      CO_RETURN_IF_ERROR(co_await serve_command(term, std::move(step)));
+    }
     proto::Command command;
     *command.mutable_set_quota() = request.set();
     co_return co_await serve_command(term, std::move(command));

@@ -1,9 +1,11 @@
 """An unprivileged rename into a directory 720,000 levels deep aborts every replica, also after a
-restart (P1).
+restart (P1). The store must refuse each rename that would build such a tree.
 """
 
 import contextlib
+import errno
 import glob
+import itertools
 import multiprocessing
 import os
 import subprocess
@@ -14,11 +16,9 @@ from harness import wait_until
 
 IS_CPU_HEAVY = True
 
-
-# The retry record of the rename takes 6 bytes per ancestor, and a snapshot chunk may have 4 MiB.
-DEPTH = 720_000
+MAX_DEPTH = 4096
 CHAIN_LENGTH = 250
-WORKER_COUNT = 48
+WORKER_COUNT = 3
 BUILD_MOUNT_COUNT = 3
 UNPRIVILEGED_ID = 65534
 REPLICA_NAMES = ["metadata-0", "metadata-1", "metadata-2"]
@@ -36,6 +36,16 @@ def create_chain(parent, name):
     return descriptor
 
 
+def try_rename(source: str, **descriptors: int) -> bool:
+    """Returns False if the store refuses the depth."""
+    try:
+        os.rename(source, "d", **descriptors)
+    except OSError as error:
+        assert error.errno == errno.ENAMETOOLONG, error
+        return False
+    return True
+
+
 def serve_subtree(mount, index, connection):
     """Builds one deep subtree, then moves each received top-level name into its
     deepest directory.
@@ -46,13 +56,17 @@ def serve_subtree(mount, index, connection):
     root = os.open(f"{mount}/work/{index}", os.O_PATH)
     deepest = create_chain(root, "0")
     # Moving the old chain below a new one keeps every mkdir shallow, and so fast.
-    for chain_index in range(1, DEPTH // WORKER_COUNT // CHAIN_LENGTH):
+    for chain_index in itertools.count(1):
         bottom = create_chain(root, str(chain_index))
-        os.rename(str(chain_index - 1), "d", src_dir_fd=root, dst_dir_fd=bottom)
+        is_moved = try_rename(str(chain_index - 1), src_dir_fd=root, dst_dir_fd=bottom)
         os.close(bottom)
+        # `work` and `root` are two more levels.
+        assert is_moved == (2 + (chain_index + 1) * CHAIN_LENGTH <= MAX_DEPTH)
+        if not is_moved:
+            break
     connection.send(None)
     while name := connection.recv():
-        os.rename(f"{mount}/work/{name}", "d", dst_dir_fd=deepest)
+        assert try_rename(f"{mount}/work/{name}", dst_dir_fd=deepest) == (name == "moved")
         connection.send(None)
 
 
@@ -125,7 +139,7 @@ def run_scenario(directory):
         for index in range(1, WORKER_COUNT):
             connections[index].send(str(index - 1))
             receive_reply(connections[index])
-        print(f"built a tree of depth {DEPTH} in {time.monotonic() - start_time:.0f} s", flush=True)
+        print(f"built the trees in {time.monotonic() - start_time:.0f} s", flush=True)
         wait_until(
             lambda: not glob.glob(directory + "/metadata-*/snapshot.taking"),
             "the snapshots ended",

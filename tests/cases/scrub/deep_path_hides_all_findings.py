@@ -1,4 +1,4 @@
-"""One damaged file with a path above 16 MiB makes `scrub findings` list nothing (P4)."""
+"""Damaged files whose paths together exceed 16 MiB make `scrub findings` list nothing (P4)."""
 
 import concurrent
 import concurrent.futures
@@ -10,6 +10,8 @@ from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 NAME = "n" * 255
 SEGMENT_DEPTH = 500
+# Each has a path of 1 MiB, at nearly the greatest depth.
+COPY_COUNT = 18
 
 
 def make_segment(root_descriptor, name):
@@ -29,14 +31,15 @@ def run_case():
         content = os.urandom(4096)
         (mount / "frame").write_bytes(content)
         root = os.open(mount, os.O_RDONLY)
-        segment_count = 2 if IS_CONTROL else 136
+        segment_count = 2 if IS_CONTROL else 8
         with concurrent.futures.ThreadPoolExecutor(24) as pool:
             leaves = list(
                 pool.map(lambda index: make_segment(root, f"segment-{index}"), range(segment_count))
             )
-        descriptor = os.open("copy", os.O_CREAT | os.O_WRONLY, dir_fd=leaves[0])
-        os.write(descriptor, content)
-        os.close(descriptor)
+        for index in range(COPY_COUNT):
+            descriptor = os.open(f"copy-{index}", os.O_CREAT | os.O_WRONLY, dir_fd=leaves[0])
+            os.write(descriptor, content)
+            os.close(descriptor)
         for index in range(1, segment_count):
             os.rename(f"segment-{index - 1}", "next", src_dir_fd=root, dst_dir_fd=leaves[index])
         for descriptor in leaves + [root]:
@@ -51,6 +54,8 @@ def run_case():
         result = cluster.run_command("scrub", "findings", check=False)
         print(f"scrub findings: exit code {result.returncode}: {result.stderr[:300]}")
         assert_correct('path="/frame"' in result.stdout)
+        assert_correct(result.stdout.count("/copy-") == COPY_COUNT)
+        assert_correct(len(result.stdout) < COPY_COUNT * 8192)
 
 
 if __name__ == "__main__":
