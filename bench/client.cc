@@ -61,9 +61,12 @@ class Client::File {
     if (descriptor_ >= 0) close_descriptor();
   }
 
-  // Returns the result of one read, in the client's read buffer.
-  std::span<const std::byte> read_range(uint64_t offset, size_t size) {
-    std::byte* const data = client_.read_buffer_.data();
+  // Makes one read to `buffer_offset` in the client's read buffer, and returns
+  // the buffer up to the end of the result. A read that fails partway returns a
+  // short count, and only the next one gives the error.
+  std::span<const std::byte> read_range(uint64_t offset, size_t size,
+                                        size_t buffer_offset = 0) {
+    std::byte* const data = client_.read_buffer_.data() + buffer_offset;
     const ssize_t result = stream_ == nullptr
                                ? pread(descriptor_, data, size, offset)
                                : access_stream(offset, [&] {
@@ -71,7 +74,7 @@ class Client::File {
                                  });
     check_result(result, "read");
     client_.counters_.read_byte_count += result;
-    return client_.read_buffer_.first(result);
+    return client_.read_buffer_.first(buffer_offset + result);
   }
 
   // Reads and verifies up to `size` bytes. Returns 0 at end of file.
@@ -270,11 +273,15 @@ void Client::verify_file(const FileDescription& file, size_t mount_index) {
 void Client::verify_tiles(const FileDescription& file, size_t tile_count) {
   File input(*this, file.path, mount_index_, O_RDONLY);
   for (size_t index = 0; index < tile_count; ++index) {
-    const size_t size =
-        std::min(draw_uniform(kMinTileSize, kMaxTileSize), file.size);
-    const uint64_t offset = draw_uniform(0, file.size - size);
-    input.check_content(
-        size - input.verify_range(file.content_id, offset, size), offset);
+    size_t size = std::min(draw_uniform(kMinTileSize, kMaxTileSize), file.size);
+    uint64_t offset = draw_uniform(0, file.size - size);
+    while (size > 0) {
+      const size_t read_size =
+          input.verify_range(file.content_id, offset, size);
+      if (read_size == 0) input.check_content(size, offset);
+      offset += read_size;
+      size -= read_size;
+    }
   }
   input.close_file();
 }
@@ -282,7 +289,12 @@ void Client::verify_tiles(const FileDescription& file, size_t tile_count) {
 uint64_t Client::identify_version(const std::string& path, uint64_t size,
                                   const std::atomic<uint64_t>& max_version) {
   File input(*this, path, mount_index_, O_RDONLY);
-  const std::span<const std::byte> data = input.read_range(0, size + 1);
+  std::span<const std::byte> data;
+  size_t offset = 0;
+  do {
+    offset = data.size();
+    data = input.read_range(offset, size + 1 - offset, offset);
+  } while (data.size() > offset && data.size() < size);
   input.close_file();
   input.check_content(get_distance(data.size(), size), 0);
   uint64_t wrong_byte_count = size;

@@ -1,9 +1,8 @@
-"""With ARENAFS_BASELINE_KERNEL=1, `arenafs-bench farm` reports wrong bytes when the cluster is
-killed, although every returned byte is right. This fails
-test_acknowledged_files_survive_sigkill_of_every_process in that mode.
+"""With ARENAFS_BASELINE_KERNEL=1, `arenafs-bench farm` must report no wrong bytes when the cluster
+is killed.
 
-A buffered read that fails partway returns a short count (D29, D36), and Client::verify_tiles()
-counts the rest of the tile as wrong instead of reading again. Promise E25.
+A buffered read that fails partway returns a short count. Client::verify_tiles() counted the rest of
+the tile as wrong instead of reading again (G28).
 """
 
 import os
@@ -11,7 +10,6 @@ import os
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from harness import SMALL_FARM, wait_until
 
-OPEN_BUG = "G28"
 CLUSTER_COUNT = 7
 ROUNDS_PER_CLUSTER = 5
 
