@@ -149,6 +149,9 @@ class FaultHarness:
     def _list_erasable_replicas(self) -> list[str]:
         return self._list_replicas()
 
+    def _choose_block_server(self) -> str:
+        return self._random.choice(self._cluster.get_names("block-"))
+
     def _is_farm_running(self) -> bool:
         return self._farm.process.poll() is None
 
@@ -255,7 +258,7 @@ class FaultHarness:
                 self.fault_counts["outage"] += 1
 
     def kill_block_server(self) -> AbstractContextManager[None]:
-        return self._kill_processes(self._random.choice(self._cluster.get_names("block-")))
+        return self._kill_processes(self._choose_block_server())
 
     def pause_block_server(self) -> AbstractContextManager[None]:
-        return self._pause_processes(self._random.choice(self._cluster.get_names("block-")))
+        return self._pause_processes(self._choose_block_server())

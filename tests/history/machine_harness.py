@@ -4,7 +4,6 @@ It allows errors only on a mount that was the target of a fault, or while every 
 """
 
 import signal
-import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
@@ -16,9 +15,9 @@ from data_run import DataRun
 from event_counts import read_event_count
 from fault_cluster import FaultCluster, get_mount_names
 from fault_harness import MAX_VERIFIER_COUNT, Fault, FaultHarness
-from harness import ARENAFS, TIMEOUT_SECONDS, Argument, wait_until
+from harness import Argument, wait_until
 from history_run import HistoryRun
-from takeovers import SUCCESS_PATTERN
+from mount_takeovers import MountTakeovers
 from tcp_proxy import BLACK_HOLE, FORWARD, HOLD, Proxy
 
 PROXIED_BLOCK_SERVER = "block-0"
@@ -52,9 +51,6 @@ class ProxiedCluster(FaultCluster):
                 self.start_process(name, config_path)
         super().start(**flags)
 
-    def set_pid(self, name: str, pid: int) -> None:
-        (self.directory / "run" / f"{name}.pid").write_text(f"{pid}\n")
-
     def list_lun_owners(self) -> list[str]:
         luns = wait_until(lambda: self.get_status().get("luns"), "a leader was elected")
         return sorted({lun["server"] for lun in luns})
@@ -70,10 +66,7 @@ class MachineHarness(FaultHarness):
         self._data_run = data_run
         # Of the current round.
         self._disrupted_nodes: set[str | None] = set()
-        # The command, and the process ID of the daemon that it replaces.
-        self._takeovers: dict[str, tuple[subprocess.Popen[str], int]] = {}
-        # A mount's first process outlives each takeover. The keys are its later daemons.
-        self._first_pids: dict[int, int] = {}
+        self._takeovers = MountTakeovers(cluster)
 
     def list_node_faults(self) -> list[Fault]:
         return [self.kill_mount, self.kill_node, self.pause_mount, self.pause_programs_and_mount,
@@ -94,21 +87,13 @@ class MachineHarness(FaultHarness):
     def run_round(self, faults: list[Fault], duration_seconds: float) -> None:
         start_time = time.monotonic()
         super().run_round(faults, duration_seconds)
-        for name, (takeover, old_pid) in self._takeovers.items():
-            output = takeover.communicate(timeout=TIMEOUT_SECONDS)[0]
-            match = SUCCESS_PATTERN.search(output)
-            pid = int(match[1]) if match else old_pid
-            self._first_pids[pid] = self._cluster.get_pid(name)
-            self._cluster.set_pid(name, pid)
-            assert match or len(faults) > 1, output
-            self.fault_counts["completed_takeover" if match else "failed_takeover"] += 1
+        self.fault_counts.update(self._takeovers.wait_for_results(len(faults) > 1))
         for index, name in enumerate(self._mounts):
             if self._disrupted_nodes & {name, None}:
                 self._cluster.wait_until_writable(index)
         self._data_run.disruptions += [Disruption(node, start_time, time.monotonic())
                                        for node in self._disrupted_nodes]
         self._disrupted_nodes.clear()
-        self._takeovers.clear()
         self._cluster.run_command("wait-healthy")
 
     def stop_and_check(self) -> Any:
@@ -189,12 +174,7 @@ class MachineHarness(FaultHarness):
     def take_over_mounts(self) -> Iterator[None]:
         """The commands run during the round's other faults."""
         for name in self._sample_mounts():
-            # Otherwise the repair would take the old daemon's exit for a crash.
-            pid = self._cluster.get_pid(name)
-            self._cluster.set_pid(name, self._first_pids.get(pid, pid))
-            self._takeovers[name] = self._cluster.start_child(
-                ARENAFS, "mount", "--takeover", self._test_directories[name].parent,
-                stdout=subprocess.PIPE, stderr=subprocess.STDOUT), pid
+            self._takeovers.start_takeover(name)
         yield
 
     @contextmanager

@@ -228,8 +228,34 @@ def check_large_file(local, remote, generator):
     assert_contents(remote / "data", data)
 
 
+def read_with_pread(descriptor):
+    """The preload library serves only pread. After a short count, the next call gives the error."""
+    data = b""
+    while piece := os.pread(descriptor, 100 * KIB, len(data)):
+        data += piece
+    return data
+
+
+def check_cached_data(local, remote, generator):
+    """A descriptor whose data is cached shows each closed write of another mount."""
+    data = bytearray(generator.randbytes(generator.randint(1, MIB)))
+    (remote / "data").write_bytes(data)
+    with open(local / "data", "rb", buffering=0) as reader:
+        for _ in range(4):
+            for _ in range(3):
+                assert read_with_pread(reader.fileno()) == data
+            time.sleep(generator.uniform(0, MAX_IDLE_SECONDS))
+            piece = generator.randbytes(generator.randint(1, 100 * KIB))
+            offset = generator.randint(0, len(data))
+            with open(remote / "data", "r+b", buffering=0) as writer:
+                assert os.pwrite(writer.fileno(), piece, offset) == len(piece)
+            data[offset:offset + len(piece)] = piece
+        assert read_with_pread(reader.fileno()) == data
+
+
 CHECKS = (check_quota, check_locks, check_unlinked_file, check_extended_attributes,
-          check_fragmented_file, check_appends, check_cached_path, check_large_file)
+          check_fragmented_file, check_appends, check_cached_path, check_large_file,
+          check_cached_data)
 
 
 def remove_entries(directory):
@@ -265,13 +291,12 @@ def repeat_check(check, parent_directories, is_stopped):
     return report
 
 
-def main():
-    parent_directories = list(map(Path, sys.argv[1:]))
+def run_checks(checks, parent_directories):
     is_stopped = threading.Event()
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-    with ThreadPoolExecutor(len(CHECKS)) as executor:
+    with ThreadPoolExecutor(len(checks)) as executor:
         futures = {check.__name__: executor.submit(repeat_check, check, parent_directories,
-                                                   is_stopped) for check in CHECKS}
+                                                   is_stopped) for check in checks}
         signal.sigwait([signal.SIGTERM])
         is_stopped.set()
     reports = {name: future.result() for name, future in futures.items()}
@@ -280,4 +305,4 @@ def main():
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(run_checks(CHECKS, list(map(Path, sys.argv[1:]))))

@@ -16,6 +16,8 @@ MIN_ROLE_SHARE = 0.1
 # The growth of a median that is not a leak: an absolute amount plus a fraction. Threads and
 # connections start on demand, and the allocator retains free memory for some seconds.
 GROWTH_TOLERANCES = {"memory_kib": (4096, 0.1), "thread_count": (4, 0), "descriptor_count": (4, 0)}
+# The fields of `status` that count deleted data.
+RETENTION_KEYS = ("trash_entry_count", "trash_bytes", "snapshot_count", "snapshot_bytes")
 
 
 def read_resource_usage(pid):
@@ -94,19 +96,21 @@ def get_volume_usage(cluster):
     status = wait_until(lambda: (status := cluster.get_status())["leader"] and status,
                         "a leader was elected")
     return {"used_bytes": status["capacity_bytes"] - status["free_bytes"],
-            "inode_count": status["inode_count"],
+            **{key: status[key] for key in ("inode_count", *RETENTION_KEYS)},
             **{key: sum(member[key] for member in status["members"])
                for key in ("write_lease_count", "locked_inode_count")}}
 
 
 def delete_all_files(cluster):
+    for snapshot in cluster.run_json_command("snapshot", "list")["snapshots"]:
+        cluster.run_command("snapshot", "delete", snapshot["path"], snapshot["name"])
     remove_entries(cluster.get_mount_path(0))
 
 
 def wait_for_empty_volume(cluster, timeout=TIMEOUT_SECONDS):
     """Waits until the root directory is the only inode, and no space, lease or lock is in use."""
     expected_usage = {"used_bytes": 0, "inode_count": 1, "write_lease_count": 0,
-                      "locked_inode_count": 0}
+                      "locked_inode_count": 0, **dict.fromkeys(RETENTION_KEYS, 0)}
     try:
         wait_until(lambda: get_volume_usage(cluster) == expected_usage, "the volume was empty",
                    timeout)
@@ -115,7 +119,9 @@ def wait_for_empty_volume(cluster, timeout=TIMEOUT_SECONDS):
 
 
 def assert_no_leaked_space(cluster):
-    """Deletes every file, and asserts that the volume becomes empty and that fsck is clean."""
+    """Deletes every file and snapshot, and asserts that the volume becomes empty and that fsck is
+    clean. The trash must expire by itself.
+    """
     delete_all_files(cluster)
     wait_for_empty_volume(cluster)
     cluster.run_command("fsck")

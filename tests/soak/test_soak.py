@@ -11,11 +11,23 @@ from functools import partial
 from itertools import islice, repeat
 
 import pytest
+from fault_cluster import FaultCluster
 from history_run import HistoryRun
 from leak_checks import ResourceMonitor, assert_no_leaked_space, read_role
-from soak_harness import SoakHarness
+from soak_harness import BLOCK_SERVER_COUNT, MIN_MOUNT_COUNT, SoakHarness
 
 pytestmark = pytest.mark.long
+
+
+@pytest.fixture
+def soak_cluster(create_cluster):
+    cluster = create_cluster(cluster_type=FaultCluster)
+    cluster.has_trash = True
+    cluster.start(mounts=os.environ.get("ARENAFS_HISTORY_MOUNTS", MIN_MOUNT_COUNT), size="6G",
+                  block_servers=BLOCK_SERVER_COUNT)
+    # The LUNs return to their preferred servers between the rounds.
+    cluster.set_timers(failback_delay="5s")
+    return cluster
 
 
 @contextmanager
@@ -30,7 +42,7 @@ def run_checked_load(cluster, seed):
 
 
 def test_each_fault_twice(soak_cluster, seed):
-    """Injects each fault together with others and alone, with the default configuration."""
+    """Injects each fault together with others and alone."""
     with run_checked_load(soak_cluster, seed) as harness:
         fault_counts = list(map(len, harness.list_fault_categories()))
         for fault_round in islice(harness.generate_rounds(), max(fault_counts) + sum(fault_counts)):
@@ -40,8 +52,9 @@ def test_each_fault_twice(soak_cluster, seed):
 # Elections and fences free the state of a term or a generation, which would hide a leak in it.
 @pytest.mark.parametrize("has_faults", [True, False], ids=["random_faults", "no_faults"])
 def test_soak(soak_cluster, seed, has_faults):
-    # The caches must be full after a quarter of the run.
-    soak_cluster.add_config_table("mount", memory_limit="32MiB")
+    # The caches must be full after a quarter of the run. A lower limit has no room for the preload
+    # library's tables.
+    soak_cluster.add_config_table("mount", memory_limit="128MiB")
     with run_checked_load(soak_cluster, seed) as harness:
         rounds = harness.generate_rounds() if has_faults else repeat(([], 10))
         names = harness.long_lived_names if has_faults else soak_cluster.get_names()

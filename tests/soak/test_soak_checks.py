@@ -2,11 +2,13 @@
 
 import json
 import os
+import random
 import subprocess
 import sys
 
 import feature_load
 import pytest
+import restore_load
 from file_agent import FileAgent
 from harness import TIMEOUT_SECONDS, wait_until
 from leak_checks import (ResourceMonitor, assert_no_leaked_space, delete_all_files,
@@ -52,6 +54,7 @@ def test_monitor_compares_samples_of_one_role(monkeypatch, leak_per_sample, expe
 
 def test_space_check_fails_while_an_unlinked_file_is_open(start_cluster):
     cluster = start_cluster(mounts=1, metadata_servers=1, block_servers=1)
+    cluster.disable_trash()
     agent = FileAgent(cluster)
     descriptor = agent.create_file(cluster.get_mount_path(0) / "file", "seed", 1000)
     delete_all_files(cluster)
@@ -61,6 +64,33 @@ def test_space_check_fails_while_an_unlinked_file_is_open(start_cluster):
     assert (usage["used_bytes"], usage["inode_count"]) == (4096, 2)
     agent.run_call("close", descriptor)
     assert_no_leaked_space(cluster)
+
+
+def test_space_check_fails_while_the_trash_keeps_a_file(start_cluster):
+    cluster = start_cluster(mounts=1, metadata_servers=1, block_servers=1)
+    (cluster.get_mount_path(0) / "file").write_bytes(bytes(1000))
+    delete_all_files(cluster)
+    wait_until(lambda: get_volume_usage(cluster)["trash_bytes"], "the file was reclaimed")
+    with pytest.raises(AssertionError, match="the volume was empty"):
+        wait_for_empty_volume(cluster, timeout=0.5)
+    cluster.run_command("trash", "purge", "/")
+    assert_no_leaked_space(cluster)
+
+
+@pytest.mark.parametrize("check", restore_load.CHECKS)
+def test_restore_check_fails_without_the_restore(cluster, monkeypatch, check):
+    def run_command(*arguments):
+        return None if arguments[1] == omitted_name else cluster.run_json_command(*arguments)
+
+    monkeypatch.setattr(restore_load, "run_command", run_command)
+    monkeypatch.setattr(restore_load, "MAX_IDLE_SECONDS", 0)
+    generator = random.Random(1)
+    omitted_name = None
+    check(*cluster.get_mount_paths(), generator)
+    omitted_name = "restore"
+    with pytest.raises((AssertionError, FileNotFoundError)) as failure:
+        check(*cluster.get_mount_paths(), generator)
+    assert "assert_files" in [entry.name for entry in failure.traceback]
 
 
 def test_every_feature_check_fails_on_unrelated_directories(scratch_directory):
