@@ -9,7 +9,7 @@ source "$(dirname "$0")/common.sh"
 readonly PHASE_LOG=build/phases.log
 # These tests run a second time, with the preload library.
 readonly PRELOAD_TESTS='test_model.py or test_programs.py or test_external_suites.py
-  or test_cache_leases.py or test_history_without_faults'
+  or test_cache_leases.py or test_history_under_faults.py'
 
 # run_phase NAME COMMAND...: records the times and the result of COMMAND.
 run_phase() {

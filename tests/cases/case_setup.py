@@ -6,6 +6,7 @@ import os
 import subprocess
 import sys
 import tempfile
+import tomllib
 import traceback
 from pathlib import Path
 
@@ -13,6 +14,7 @@ import harness
 from fault_cluster import FaultCluster
 
 ARENAFS = str(harness.ARENAFS)
+LAYOUTS_PATH = Path(__file__).with_name("layouts.toml")
 KIB = 1 << 10
 MIB = 1 << 20
 # The exit code of a script whose trigger needs a faster machine. The test is then skipped.
@@ -49,11 +51,22 @@ def run_and_exit(function):
     sys.exit(0)
 
 
+def is_listed_in_layouts(table_name):
+    """Returns whether that table of layouts.toml has the running script."""
+    script_path = Path(sys.argv[0]).resolve()
+    table = tomllib.loads(LAYOUTS_PATH.read_text())[table_name]
+    return script_path.stem in table.get(script_path.parent.name, [])
+
+
 class CaseCluster(FaultCluster):
-    """Has no standby by default, so that no failover hides a fault of a block server."""
+    """Has standbys and the trash, unless layouts.toml lists the script."""
+
+    has_trash = not is_listed_in_layouts("no_trash")
 
     def start(self, **flags):
-        super().start(**({} if self.config_path.exists() else {"paths": 1}) | flags)
+        if not self.config_path.exists() and is_listed_in_layouts("no_standby"):
+            flags.setdefault("paths", 1)
+        super().start(**flags)
 
 
 @contextlib.contextmanager

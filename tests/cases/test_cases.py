@@ -7,12 +7,13 @@ import re
 import signal
 import subprocess
 import sys
+import tomllib
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
-from case_setup import PROCESS_CRASHED, TRIGGER_NOT_REACHED
+from case_setup import LAYOUTS_PATH, PROCESS_CRASHED, TRIGGER_NOT_REACHED
 from harness import REPOSITORY, wait_until
 from progress import ProgressDeadline
 
@@ -129,6 +130,11 @@ def test_open_bugs_are_known_issues():
     bug_ids = {name: read_constant(name, "OPEN_BUG") for name in NAMES}
     assert {name: bug_id for name, bug_id in bug_ids.items()
             if bug_id and f"| {bug_id} |" not in known_issues} == {}
+
+
+def test_layouts_list_only_existing_scripts():
+    assert {f"{directory}/{stem}" for table in tomllib.loads(LAYOUTS_PATH.read_text()).values()
+            for directory, stems in table.items() for stem in stems} <= set(NAMES)
 
 
 @pytest.mark.parametrize(("source", "exit_code"), [

@@ -17,9 +17,10 @@ def start_cluster(scratch_directory):
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     cluster = FaultCluster(scratch_directory / "cluster")
 
-    def start(mounts=3, size="1G", paths=1, **flags):
-        """Without a standby by default, so that no failover hides a fault of a block server."""
-        cluster.start(mounts=mounts, size=size, paths=paths, **flags)
+    def start(mounts=3, size="1G", has_trash=True, **flags):
+        """With paths=1, no failover hides a fault of a block server."""
+        cluster.has_trash = has_trash
+        cluster.start(mounts=mounts, size=size, **flags)
         return cluster
 
     yield start

@@ -13,7 +13,7 @@ from harness import wait_until
 
 
 def test_mount_follows_the_new_address_of_an_unlisted_block_server(start_cluster):
-    cluster = start_cluster(mounts=2)
+    cluster = start_cluster(mounts=2, paths=1)
     data = os.urandom(40 * MIB)
     (cluster.get_mount_path(1) / "frame").write_bytes(data)
     # The mount's configuration predates block-1, so it uses the registered address.
@@ -42,7 +42,7 @@ def host_directory(scratch_directory):
 
 
 def test_full_host_of_sparse_luns_delays_writes_and_loses_none(host_directory, start_cluster):
-    cluster = start_cluster(mounts=2)
+    cluster = start_cluster(mounts=2, paths=1)
     cluster.set_timers(operation_timeout="8s")
     cluster.stop()
     for path in cluster.get_lun_paths():

@@ -46,7 +46,7 @@ def verify_frames(cluster, contents, mount_index=1):
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "cut_off", "kill_with_leader"])
 def test_lost_server_causes_no_error_and_returns(start_cluster, fault):
-    cluster = start_cluster(paths=2)
+    cluster = start_cluster()
     cluster.set_timers(failback_delay="1s")
     proxies = ProxyGroup()
     if fault == "cut_off":
@@ -87,7 +87,7 @@ def test_lost_server_causes_no_error_and_returns(start_cluster, fault):
 def test_failed_path_causes_no_error_and_returns(start_cluster, is_timed, record_duration, fault):
     """block-0 keeps sending heartbeats, and nobody restarts it."""
     mount_count = 120 if is_timed else 3
-    cluster = start_cluster(mounts=mount_count, size="48G" if is_timed else "1G", paths=2)
+    cluster = start_cluster(mounts=mount_count, size="48G" if is_timed else "1G")
     cluster.set_timers(failback_delay="1s")
     if fault == "cut_off_from_mounts":
         proxies = ProxyGroup(cluster.insert_proxies(range(mount_count)).array[:1])
@@ -128,7 +128,7 @@ def fill_volume(directory):
 
 @pytest.mark.parametrize("trigger", ["member_fence", "space_shortage"])
 def test_held_write_does_not_land_after_the_fence(start_cluster, trigger):
-    cluster = start_cluster(mounts=2, size="64M", paths=2)
+    cluster = start_cluster(mounts=2, size="64M")
     cluster.set_timers(failback_delay="1s")
     cluster.enable_disk_stalls("block-0")
     wait_for_failback(cluster)

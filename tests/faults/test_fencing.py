@@ -91,7 +91,7 @@ def test_paused_mount_is_fenced_and_rejoins(start_cluster, is_timed, record_dura
 
 @pytest.mark.parametrize("wakes_first", [False, True], ids=["release_first", "wake_first"])
 def test_stale_writes_do_not_change_regranted_arenas(start_cluster, wakes_first):
-    cluster = start_cluster(size="128M", arena_size="4M")
+    cluster = start_cluster(size="128M", arena_size="4M", paths=1, has_trash=False)
     paused_path = cluster.get_mount_path(0)
     network = cluster.insert_proxies([0])
     load = FarmLoad(cluster, mount_indexes=[1, 2])
@@ -137,7 +137,7 @@ def test_stale_writes_do_not_change_regranted_arenas(start_cluster, wakes_first)
 
 
 def test_fence_command_waits_until_admitted_writes_are_drained(start_cluster):
-    cluster = start_cluster(block_servers=1)
+    cluster = start_cluster(block_servers=1, paths=1)
     cluster.enable_disk_stalls("block-0")
     load = FarmLoad(cluster, faulty_indexes=[0])
     agent = FileAgent(cluster)
@@ -172,7 +172,7 @@ def test_fence_command_waits_until_admitted_writes_are_drained(start_cluster):
 
 
 def test_next_leader_finishes_a_fence_that_waits_for_a_block_server(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster(paths=1)
     load = FarmLoad(cluster, faulty_indexes=[0])
     cluster.kill("block-0")
     cluster.pause("mount-0")

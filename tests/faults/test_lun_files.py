@@ -10,7 +10,8 @@ from fault_cluster import MIB, RESERVED_AREA_SIZE
 from file_agent import generate_data
 from harness import TIMEOUT_SECONDS, wait_until
 
-CLUSTER_FLAGS = {"size": "64M", "arena_size": "1M"}
+# A failover would hide the fault of the LUN files.
+CLUSTER_FLAGS = {"size": "64M", "arena_size": "1M", "paths": 1}
 FILE_NAMES = [f"plate-{index}" for index in range(36)]
 
 
@@ -55,7 +56,7 @@ def swap_arenas(cluster):
 
 @pytest.mark.parametrize("damage_luns", [roll_back_luns, swap_arenas])
 def test_foreign_blocks_are_read_as_errors(start_cluster, damage_luns):
-    cluster = start_cluster(**CLUSTER_FLAGS)
+    cluster = start_cluster(has_trash=False, **CLUSTER_FLAGS)
     load = FarmLoad(cluster)
     # The two versions exceed the array, so valid extents of the first lie where the second is.
     write_files(cluster.get_mount_path(1), version=1)

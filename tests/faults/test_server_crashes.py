@@ -14,8 +14,8 @@ from tcp_proxy import BLACK_HOLE, FORWARD
 LEADER_STALL_LIMIT_SECONDS = 2
 
 
-def start_peak_load(start_cluster, is_timed):
-    cluster = start_cluster(mounts=8, size="4G") if is_timed else start_cluster(mounts=4)
+def start_peak_load(start_cluster, is_timed, **flags):
+    cluster = start_cluster(**{"mounts": 8, "size": "4G"} if is_timed else {"mounts": 4}, **flags)
     return cluster, FarmLoad(cluster, options=PEAK_LOAD if is_timed else SMALL_FRAMES)
 
 
@@ -38,7 +38,7 @@ def test_killed_leader_causes_no_error(start_cluster, is_timed, record_duration)
 
 
 def test_restarted_block_server_causes_no_error(start_cluster, is_timed, record_duration):
-    cluster, load = start_peak_load(start_cluster, is_timed)
+    cluster, load = start_peak_load(start_cluster, is_timed, paths=1)
     for names in [["block-0"], ["block-1"], ["block-0", "block-1"]]:
         old_luns = cluster.get_status()["luns"]
         cluster.kill(*names)
@@ -57,7 +57,7 @@ def test_restarted_block_server_causes_no_error(start_cluster, is_timed, record_
 @pytest.mark.parametrize("is_paused", [False, True], ids=["killed", "paused"])
 def test_new_writes_avoid_a_failed_block_server(start_cluster, is_timed, record_duration,
                                                 is_paused):
-    cluster = start_cluster()
+    cluster = start_cluster(paths=1)
     load = FarmLoad(cluster)
     agent = FileAgent(cluster)
     descriptor = agent.create_file(cluster.get_mount_path(0) / "open", "synced", 8 * MIB)
@@ -84,7 +84,7 @@ def test_new_writes_avoid_a_failed_block_server(start_cluster, is_timed, record_
 
 @pytest.mark.parametrize("is_rolled_back", [False, True], ids=["current_lun", "old_lun"])
 def test_fence_survives_a_block_server_restart(start_cluster, is_rolled_back):
-    cluster = start_cluster(block_servers=1, size="128M")
+    cluster = start_cluster(block_servers=1, size="128M", paths=1)
     # The mount must still trust its lease when it writes, however slow the machine is.
     cluster.set_timers(membership_lease="300s")
     network = cluster.insert_proxies([0])

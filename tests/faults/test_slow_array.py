@@ -21,7 +21,7 @@ def count_written_bytes(cluster, name):
 
 def test_calls_outlast_operation_timeout_while_uploads_advance(start_cluster):
     """The upload takes 12 s, during which another mount waits for the write lease."""
-    cluster = start_cluster(mounts=2, block_servers=1, size="1G")
+    cluster = start_cluster(mounts=2, block_servers=1, size="1G", paths=1)
     writer, appender = FileAgent(cluster), FileAgent(cluster)
     cluster.set_timers(operation_timeout="8s")
     cluster.preload_library("libslow_disk.so", ["block-0"], ARENAFS_DISK_MODE="cached",
@@ -38,7 +38,7 @@ def test_calls_outlast_operation_timeout_while_uploads_advance(start_cluster):
 
 
 def test_status_shows_saturated_and_slow_servers(start_cluster):
-    cluster = start_cluster(mounts=1, size="2G")
+    cluster = start_cluster(mounts=1, size="2G", paths=1)
     cluster.enable_disk_limits()
     for name in ["block-0", "block-1"]:
         cluster.limit_disk(name, 2 * MIB)
@@ -56,7 +56,7 @@ def test_status_shows_saturated_and_slow_servers(start_cluster):
 
 
 def test_mount_with_priority_reads_every_lun_while_idle(start_cluster):
-    cluster = start_cluster(mounts=1)
+    cluster = start_cluster(mounts=1, paths=1)
     path = cluster.directory / "review"
     path.mkdir()
     cluster.run_command("keygen", "--mount", "review")
@@ -89,7 +89,7 @@ def test_touch_outlasts_a_delayed_commit(start_cluster):
 @pytest.mark.parametrize("file_count", [12, pytest.param(32, marks=pytest.mark.long)])
 @pytest.mark.parametrize("mode", ["cached", pytest.param("direct", marks=pytest.mark.long)])
 def test_saturated_array_writes_most_data_once(start_cluster, scratch_directory, file_count, mode):
-    cluster = start_cluster(mounts=4, size="4G")
+    cluster = start_cluster(mounts=4, size="4G", paths=1)
     names = cluster.get_names("block-")
     cluster.preload_library("libslow_disk.so", names, ARENAFS_DISK_MODE=mode,
                             ARENAFS_DISK_BYTES_PER_SECOND=str(DISK_BYTES_PER_SECOND))

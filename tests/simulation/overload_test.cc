@@ -184,7 +184,6 @@ using DiskOverloadTest = OverloadTest;
 TEST_P(DiskOverloadTest, PlaybackWithPriorityDropsNoFrame) {
   // The frames take 72% of the bandwidth. A mount caches none before its third
   // read.
-  luns_per_server_ = 1;
   start_cluster(1, 10 * kServerRate, /*frame_count=*/64);
   OverloadRun::Mount& player = run_->add_mount(/*has_priority=*/true);
   run_->advance_clock(4s);

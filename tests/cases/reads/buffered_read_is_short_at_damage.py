@@ -37,6 +37,24 @@ def read_asynchronously(descriptor: int, length: int, offset: int) -> bytes:
     return bytes(buffer[:result])
 
 
+def read_with_preadv(descriptor: int, length: int, offset: int) -> bytes:
+    buffers = [bytearray(length // 2), bytearray(length - length // 2)]
+    size = os.preadv(descriptor, buffers, offset)
+    return b"".join(buffers)[:size]
+
+
+def read_with_readv(descriptor: int, length: int, offset: int) -> bytes:
+    buffers = [bytearray(length // 2), bytearray(length - length // 2)]
+    os.lseek(descriptor, offset, os.SEEK_SET)
+    size = os.readv(descriptor, buffers)
+    return b"".join(buffers)[:size]
+
+
+def read_with_read(descriptor: int, length: int, offset: int) -> bytes:
+    os.lseek(descriptor, offset, os.SEEK_SET)
+    return os.read(descriptor, length)
+
+
 def is_damage_reported(descriptor: int, read_range: Reader, expected_data: bytes) -> bool:
     """Requires EIO from the first or the second read, and only intact bytes before it."""
     data = b""
@@ -55,7 +73,8 @@ def run_case() -> None:
         for variables in ([], ["ARENAFS_BASELINE_KERNEL=1"]):
             restart_mount_with_prefix(cluster, "env", *variables)
             for flags in (0, os.O_DIRECT):
-                for read_range in (os.pread, read_asynchronously):
+                for read_range in (os.pread, read_with_read, read_with_readv, read_with_preadv,
+                                   read_asynchronously):
                     descriptor = os.open(cluster.get_mount_path(0) / "frame", os.O_RDONLY | flags)
                     outcomes[f"{variables} {flags=} {read_range.__name__}"] = (
                         os.pread(descriptor, 256 * KIB, 0) == data[:256 * KIB]
