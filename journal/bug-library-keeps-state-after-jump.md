@@ -16,7 +16,7 @@ An empty `pread` raises the event too, but costs a GETATTR before Linux 6.6.
 
 **A change of credentials in inline assembly** (`inline_setuid_keeps_root_table`). `commit_creds` (`kernel/cred.c`) changes no mapping and no descriptor, and calls no file system.
 
-| Option | Why it fails |
+| Option (reasoned) | Why it fails |
 |---|---|
 | The daemon polls `/proc`, or listens to the process connector | It learns of the change afterwards, when the process can have copied the table. It cannot unmap another process's memory either |
 | The library checks at each call | It does, but the memory is readable without a call |

@@ -36,4 +36,4 @@ If the crash fails a lookup of the mount point, older kernels detach the submoun
 
 ## Tests
 
-The cases `daemon/baseline_unmount_leaves_dead_mount`, `baseline_restart_under_shared_mount` and `restart_drops_submount`. `test_local_directory_is_never_reachable` now allows one mount instead of two.
+The cases `daemon/baseline_unmount_leaves_dead_mount`, `baseline_restart_under_shared_mount` and `restart_drops_submount`. `test_local_directory_is_never_reachable` now allows one mount instead of two. `baseline_restart_under_shared_mount` also passed on Linux 6.1.

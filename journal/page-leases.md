@@ -72,7 +72,7 @@ Two wrong guesses, which existing tests found:
 | N17 | `filemap_fault`, `filemap_splice_read` and `fuse_direct_IO` compare with the cached size first. A commit would have to wait until each mount with an open descriptor has stored the new size |
 | N23 | `generic_write_checks` sets the offset, and the reply has only a count |
 | N164 | `fuse_write_flags` omits `IOCB_APPEND` |
-| The rest of N213 | `fuse_change_attributes` truncates pages after it has set the size, under no lock that the daemon could pass |
+| The rest of N213 | `fuse_change_attributes` truncates pages after it has set the size, under no lock that the daemon could pass. It was [fixed later](bug-stat-truncates-later-pages.md) |
 | The rest of N214 | `filemap_splice_read` takes the page before the size. An unbounded wait for that thread would let any idle reader block all appends |
 
 ## Measurements

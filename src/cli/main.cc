@@ -41,6 +41,9 @@ void initialize_process() {
   spdlog::cfg::load_env_levels();
   // An inherited SIG_IGN would discard the exit status of each child.
   std::signal(SIGCHLD, SIG_DFL);
+  // An inherited RLIMIT_FSIZE also applies to memory files. It must only fail
+  // a call.
+  std::signal(SIGXFSZ, SIG_IGN);
   // A server has several connections per member.
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

@@ -60,22 +60,27 @@ std::optional<CallerSet::Outcome> sample_progress(
 
 }  // namespace
 
+bool has_thread_exited(pid_t thread_id) {
+  return kill(thread_id, 0) != 0 && errno == ESRCH;
+}
+
 bool CallerSet::is_in_fuse_call(pid_t /*thread_id*/, const std::string& stack) {
   return absl::StrContains(stack, "fuse_");
 }
 
 void CallerSet::add_thread(pid_t thread_id) {
   if (thread_ids_.size() >= pruning_size_) {
-    absl::erase_if(thread_ids_,
-                   [](pid_t id) { return kill(id, 0) != 0 && errno == ESRCH; });
+    absl::erase_if(thread_ids_, has_thread_exited);
     pruning_size_ = kMinPruningSize + 2 * thread_ids_.size();
   }
   if (thread_id != 0) thread_ids_.insert(thread_id);
 }
 
-Task<void> CallerSet::wait_for_progress(std::function<bool()> is_cancelled) {
+Task<void> CallerSet::wait_for_progress(std::function<bool()> is_cancelled,
+                                        StepFilter is_in_step) {
   while (true) {
-    const Outcome outcome = co_await wait_for_runnable_threads(is_cancelled);
+    const Outcome outcome =
+        co_await wait_for_runnable_threads(is_cancelled, is_in_step);
     if (outcome != Outcome::kBlocked) co_return;
     co_await runtime_.sleep_for(kSampleInterval);
   }

@@ -7,6 +7,8 @@
 
 namespace arenafs::fuse {
 
+bool has_thread_exited(pid_t thread_id);
+
 // The threads that can be in a step of the kernel that follows a reply, and
 // whose end no request shows:
 //   - A read takes a reference to a page, and then reads the size.
@@ -36,7 +38,8 @@ class CallerSet {
   }
   // Completes once each thread has been outside those steps, or `is_cancelled`
   // returns true.
-  Task<void> wait_for_progress(std::function<bool()> is_cancelled);
+  Task<void> wait_for_progress(std::function<bool()> is_cancelled,
+                               StepFilter is_in_step = is_in_fuse_call);
   // The same, but waits only for threads that need a CPU, so it cannot
   // deadlock.
   Task<Outcome> wait_for_runnable_threads(

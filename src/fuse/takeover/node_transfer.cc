@@ -290,6 +290,9 @@ void StateTransfer::save_calls(NodeState& state) {
   visit_items(file_system_.race_loss_times, [&](size_t key, TimePoint time) {
     (*state.mutable_race_loss_times())[key] = save_time(time);
   });
+  for (const auto& [thread_id, inode_id] :
+       file_system_.pages.resizing_threads_.inode_ids_)
+    (*state.mutable_resized_inode_ids())[thread_id] = to_integer(inode_id);
   visit_items(file_system_.truncations.checks_,
               [&](const std::pair<InodeId, pid_t>& key, std::monostate) {
                 NodeState::Call& message = *state.add_truncation_checks();
@@ -337,6 +340,9 @@ void StateTransfer::load_calls(const NodeState& state) {
   }
   for (const auto& [key, time] : state.race_loss_times())
     file_system_.race_loss_times.insert(key, load_time(time), /*heap_size=*/0);
+  for (const auto& [thread_id, inode_id] : state.resized_inode_ids())
+    file_system_.pages.resizing_threads_.add_thread(thread_id,
+                                                    InodeId{inode_id});
   for (const NodeState::Call& message : state.truncation_checks()) {
     file_system_.truncations.record_check(InodeId{message.node()},
                                           message.thread_id());

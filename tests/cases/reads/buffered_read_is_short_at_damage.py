@@ -10,23 +10,11 @@ from collections.abc import Callable
 from case_calls import run_aio_request
 from case_faults import restart_mount_with_prefix
 from case_setup import assert_correct, run_and_exit, start_cluster
-from fault_cluster import KIB, MIB, FaultCluster
+from fault_cluster import KIB
+from scenarios.damaged_frame import DAMAGE_OFFSET, FILE_SIZE, write_damaged_frame
 
 IOCB_CMD_PREAD = 0
-FILE_SIZE = 2 * MIB
-DAMAGE_OFFSET = FILE_SIZE - 512 * KIB
 Reader = Callable[[int, int, int], bytes]
-
-
-def write_damaged_frame(cluster: FaultCluster) -> bytes:
-    """Writes the file on mount 1, and damages it at DAMAGE_OFFSET. Returns its data."""
-    data = os.urandom(FILE_SIZE)
-    (cluster.get_mount_path(1) / "frame").write_bytes(data)
-    extent = [extent for extent in cluster.run_json_command("info", "/frame")["extents"]
-              if extent["offset"] <= DAMAGE_OFFSET][-1]
-    with open(cluster.get_lun_paths()[extent["lun_id"]], "r+b", 0) as lun:
-        os.pwrite(lun.fileno(), bytes(100), extent["lun_offset"] + DAMAGE_OFFSET - extent["offset"])
-    return data
 
 
 def read_asynchronously(descriptor: int, length: int, offset: int) -> bytes:
