@@ -6,7 +6,7 @@ import struct
 
 from case_exports import SMB_PORT
 
-NEGOTIATE, SESSION_SETUP, TREE_CONNECT, CREATE, CLOSE, LOCK = 0, 1, 3, 5, 6, 10
+NEGOTIATE, SESSION_SETUP, TREE_CONNECT, CREATE, CLOSE, WRITE, LOCK = 0, 1, 3, 5, 6, 9, 10
 LOCK_SHARED, LOCK_EXCLUSIVE, LOCK_UNLOCK, LOCK_FAIL_IMMEDIATELY = 1, 2, 4, 0x10
 GENERIC_READ, GENERIC_WRITE = 0x80000000, 0x40000000
 STATUS_PENDING, STATUS_MORE_PROCESSING_REQUIRED = 0x103, 0xC0000016
@@ -57,6 +57,10 @@ class SmbClient:
 
     def close_file(self, file_id):
         self._call(CLOSE, struct.pack("<HHI16s", 24, 0, 0, file_id))
+
+    def write_range(self, file_id: bytes, offset: int, data: bytes) -> None:
+        self._call(WRITE, struct.pack("<HHIQ16sIIHHI", 49, 112, len(data), offset, file_id,
+                                      0, 0, 0, 0, 0) + data)
 
     def change_lock(self, file_id, offset, length, flags):
         self._call(LOCK, struct.pack("<HHI16sQQII", 48, 1, 0, file_id, offset, length, flags, 0))
