@@ -21,6 +21,9 @@ namespace {
 
 // libc's _IO_pos_BAD.
 constexpr off_t kUnknownOffset = -1;
+// The kernel splits a direct read at about twice this size. The failure of a
+// later part can leave the offset at an outdated size of the file.
+constexpr size_t kMaxUnsplitSize = 512 * 1024;
 
 bool is_input_on_mount(const FILE* stream) {
   return is_plain_stream(stream, StreamDirection::kInput) &&
@@ -92,8 +95,8 @@ size_t read_descriptor(FILE* stream, char* destination, size_t size,
   const size_t length = std::min(total_size, size);
   stream->_IO_read_end += total_size - length;
   if (stream->_offset != kUnknownOffset) stream->_offset += total_size;
-  is_finished =
-      count <= 0 || (length < size && is_at_end_of_file(stream->_fileno));
+  is_finished = count <= 0 || (length < size && length <= kMaxUnsplitSize &&
+                               is_at_end_of_file(stream->_fileno));
   if (is_finished) {
     stream->_flags |= count < 0 ? _IO_ERR_SEEN : _IO_EOF_SEEN;
     // Another user of the descriptor can follow.
@@ -150,6 +153,21 @@ bool seek_input(FILE* stream, off_t offset, int whence) {
   return true;
 }
 
+// After read_descriptor(), the last byte is not in the buffer, so libc puts it
+// in a separate one. Its fflush(3) would then ignore the unread bytes.
+void prepare_pushback(FILE* stream) {
+  const auto has_full_buffer = [&] {
+    return stream->_IO_read_ptr == stream->_IO_buf_base &&
+           get_unread_size(stream) > 0;
+  };
+  // Without the lock, this is only a hint.
+  if (!has_full_buffer()) return;
+  const StreamLock lock(stream, /*is_needed=*/true);
+  if (has_full_buffer() && is_input_on_mount(stream))
+    seek_descriptor(stream, -static_cast<off_t>(get_unread_size(stream)),
+                    SEEK_CUR);
+}
+
 }  // namespace
 
 extern "C" {
@@ -180,6 +198,11 @@ size_t wrap_checked_fread(void* destination, size_t capacity, size_t size,
       destination, capacity, size, count, stream);
 }
 
+int wrap_ungetc(int byte, FILE* stream) {
+  prepare_pushback(stream);
+  return GET_NEXT_FUNCTION(wrap_ungetc, ungetc)(byte, stream);
+}
+
 int wrap_fseek(FILE* stream, off_t offset, int whence) {
   if (seek_input(stream, offset, whence)) return 0;
   return GET_NEXT_FUNCTION(wrap_fseek, fseeko)(stream, offset, whence);
@@ -195,6 +218,7 @@ int wrap_fsetpos(FILE* stream, const fpos_t* position) {
 EXPORT_FUNCTION(wrap_fread, fread);
 EXPORT_FUNCTION(wrap_unlocked_fread, fread_unlocked);
 EXPORT_FUNCTION(wrap_checked_fread, __fread_chk);
+EXPORT_FUNCTION(wrap_ungetc, ungetc);
 EXPORT_FUNCTION(wrap_fseek, fseek);
 EXPORT_FUNCTION(wrap_fseek, fseeko);
 EXPORT_FUNCTION(wrap_fseek, fseeko64);
