@@ -18,4 +18,4 @@ Repeating the failed report was the first idea. The mount learns of the failure 
 
 **Cost.** One more round trip to each such holder before an EDQUOT, and one poll for a request whose files are all open.
 
-**Limit.** A deleted file whose last commit is still in flight after a failed `close` counts as open.
+A deleted file whose last commit is still in flight is [another cause](bug-closing-file-gives-edquot.md).

@@ -214,11 +214,13 @@ Task<Result<void>> Client::close_file(FileHandle* handle) {
   ClientComponents& client = *components_;
   // Before any wait: the kernel can give the next handle the same lock owner.
   client.unlock_handle(*handle);
+  ++handle->inode->closing_handle_count;
   Result<void> result = co_await flush_file(handle, /*is_closing=*/true);
   auto& writable_handles = handle->inode->writable_handles;
   if (writable_handles.erase(handle) > 0 && writable_handles.empty()) {
     handle->inode->writer->set_file_open(false);
   }
+  --handle->inode->closing_handle_count;
   client.handles.erase(handle);
   client.divide_memory();
   co_return std::move(result);

@@ -14,6 +14,7 @@ Task<void> retire_grants(Allocator& allocator) {
 
 OpenInode::~OpenInode() {
   table.inodes_.erase(id);
+  table.closing_deadlines_.erase(id);
   if (writer) {
     --table.writer_count_;
     table.writer_end_clocks_[OpenInodeTable::get_slot_index(id)] =
@@ -144,6 +145,11 @@ Task<void> OpenInodeTable::process_notice(proto::Notice notice,
     // Reported by the destructor, at once if this is the only reference.
     const auto inode = acquire(InodeId{inode_id});
     inode->is_close_awaited = true;
+    if (is_closing(inode->id)) {
+      closing_deadlines_.try_emplace(
+          inode->id,
+          context_.runtime.get_time() + context_.timers.operation_timeout / 3);
+    }
     // Nobody can read the writes of a deleted file without handles, and they
     // can wait for the space of that file. The leader repeats the notice.
     if (inode->handle_count == 0 && inode->writer &&
@@ -156,8 +162,27 @@ Task<void> OpenInodeTable::process_notice(proto::Notice notice,
       inode->validated_generation = context_.membership.get_generation();
     }
   }
-  if (notice.has_report_when_closed())
+  if (!notice.has_report_when_closed()) co_return;
+  co_await wait_for_closing_inodes();
+  if (session_.get_id() == session_id)
     session_.report_answered(notice.sequence());
+}
+
+bool OpenInodeTable::is_closing(InodeId inode_id) const {
+  const std::shared_ptr<OpenInode> inode = find(inode_id);
+  return inode && inode->handle_count == inode->closing_handle_count &&
+         inode->writer && inode->writer->has_lease();
+}
+
+// After an answer, the leader takes each unreported file as open, and refuses
+// the writes that need its space. An answer also covers the earlier notices.
+Task<void> OpenInodeTable::wait_for_closing_inodes() {
+  constexpr Duration kPollInterval = 20ms;
+  const std::map<InodeId, TimePoint> deadlines = closing_deadlines_;
+  for (const auto& [inode_id, deadline] : deadlines) {
+    while (is_closing(inode_id) && context_.runtime.get_time() < deadline)
+      co_await context_.runtime.sleep_for(kPollInterval);
+  }
 }
 
 }  // namespace arenafs

@@ -44,6 +44,8 @@ struct OpenInode {
   std::map<std::pair<uint64_t, bool>, FileHandle*> lock_owners;
   uint64_t pending_unlock_count = 0;
   uint64_t handle_count = 0;
+  // Those in Client::close_file().
+  uint64_t closing_handle_count = 0;
   std::set<const FileHandle*> writable_handles;
   // A read that starts before this time counts as the retry of one that timed
   // out.
@@ -151,12 +153,18 @@ class OpenInodeTable : public Session::Delegate {
   }
   Task<void> process_notice(proto::Notice notice, uint64_t session_id,
                             uint64_t last_create_id);
+  // Whether only its last commit keeps the inode open.
+  bool is_closing(InodeId inode_id) const;
+  Task<void> wait_for_closing_inodes();
 
   WriterContext& context_;
   Session& session_;
   ReclaimObserver* reclaim_observer_ = nullptr;
   std::function<void(const proto::ReleaseCheck&)> release_check_handler_;
   absl::btree_map<InodeId, std::weak_ptr<OpenInode>> inodes_;
+  // The deleted files that a notice has found closing, each with the time until
+  // which it delays the answers.
+  std::map<InodeId, TimePoint> closing_deadlines_;
   uint64_t writer_count_ = 0;
   uint64_t writer_clock_ = 0;
   std::array<uint64_t, kSlotCount> writer_end_clocks_{};

@@ -249,7 +249,7 @@ void ClientTransfer::save_inode(const OpenInode& inode, State::Inode& message) {
   // The handles give the counts.
   const auto& [table, id, validated_generation, is_close_awaited, writer,
                lock_owners, pending_unlock_count, handle_count,
-               writable_handles, read_retry_end] = inode;
+               closing_handle_count, writable_handles, read_retry_end] = inode;
   message.set_inode_id(to_integer(id));
   message.set_validated_generation(to_integer(validated_generation));
   message.set_is_close_awaited(is_close_awaited);
