@@ -18,7 +18,7 @@ and the file could replace a good one, although the first range was still missin
 **Fixed.** A truncation or a hole gave EIO after an append that repaired the file, because the mount asked the store before that append's commit.
 It now commits first. The case is `truncation_ignores_pending_repair`.
 
-**Open as N385.** The store misses two kinds of repair, and keeps refusing `rename`. No fix was attempted.
+**N385**, [fixed later](bug-unnoticed-repair.md). The store missed two kinds of repair, and kept refusing `rename`.
 
 | Case | Cause | Possible fix |
 |---|---|---|

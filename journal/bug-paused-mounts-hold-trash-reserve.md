@@ -11,3 +11,8 @@ Striping raised a mount's grants from 4 to 16, so on a small volume a few mounts
 **Cost.** The trash loses entries earlier, by at most the size of the unreleased grants. The writer still waits 1 s each time that it has filled a tenth of the array, so in the first run above one frame in 14 takes 1.3 to 1.5 s.
 
 **Test.** `tests/cases/space/paused_mounts_hold_trash_reserve.py`.
+
+## Open
+
+That wait is N387, and `space/paused_mounts_delay_writes` shows it: 1.48 s. No fix was built. The space of a paused mount's grants cannot change hands before its fence, so only the trash can give any.
+The trash promises its entries until a writer has waited 1 s, and the purge and the next grant follow that second. A purge ahead of the shortage would delete entries for a pause that usually ends sooner.

@@ -286,7 +286,8 @@ Task<Result<void>> Client::rename_entry(proto::Rename request) {
   proto::Mutation mutation;
   *mutation.mutable_rename() = std::move(request);
   const Result<proto::MutationResult> result =
-      co_await client.metadata.run_mutation(operation, std::move(mutation));
+      co_await client.metadata.run_blocking_mutation(operation,
+                                                     std::move(mutation));
   if (loss && result.has_error(ErrorCode::kAlreadyExists)) co_return *loss;
   if (result.has_error()) co_return result.get_error();
   apply_new_quota(client, result.get_value());
@@ -329,7 +330,8 @@ std::optional<proto::Attributes> Client::find_permissions(InodeId inode_id) {
 }
 
 Task<Result<proto::Attributes>> Client::set_attributes(
-    proto::SetAttributes request, FileHandle* handle, bool must_keep_size) {
+    proto::SetAttributes request, FileHandle* handle, bool must_keep_size,
+    CallerId caller_id) {
   ClientComponents& client = *components_;
   const InodeId inode_id{request.inode_id()};
   const bool is_resize = request.has_size();
@@ -343,9 +345,10 @@ Task<Result<proto::Attributes>> Client::set_attributes(
     co_return co_await apply_mutation(client, std::move(mutation), inode_id);
   }
 
-  CO_ASSIGN_OR_RETURN(const Operation operation,
+  CO_ASSIGN_OR_RETURN(Operation operation,
                       is_handle_write ? client.begin_deallocation(*handle)
                                       : client.membership.begin_operation());
+  client.membership.watch_caller(operation, caller_id);
   if (is_handle_write && client.begin_write(*handle).has_error()) {
     // A failed handle may only shrink the file.
     CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,

@@ -88,7 +88,8 @@ Task<Result<BufferList>> read_current_data(
                             committed.has_error(ErrorCode::kIoError);
     if (is_damaged && !writes.empty()) {
       // The damage can lie in data that the pending writes replace.
-      CO_RETURN_IF_ERROR(co_await writer->settle_writes(operation));
+      CO_RETURN_IF_ERROR(
+          co_await writer->settle_writes(operation, is_interrupted));
       co_return co_await read_committed_data(client.runtime, *handle, operation,
                                              offset, length, is_interrupted);
     }
@@ -105,7 +106,8 @@ Task<Result<BufferList>> read_current_data(
     // Older writes over a newer file, such as a truncated one, would give bytes
     // that the file never held.
     COUNT_EVENT("client.read_superseded");
-    CO_RETURN_IF_ERROR(co_await writer->settle_writes(operation));
+    CO_RETURN_IF_ERROR(
+        co_await writer->settle_writes(operation, is_interrupted));
   }
   co_return co_await read_committed_data(client.runtime, *handle, operation,
                                          offset, length, is_interrupted);

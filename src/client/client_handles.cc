@@ -87,8 +87,7 @@ Task<Result<OpenedFile>> Client::open_file(InodeId inode_id, OpenMode mode) {
     CO_RETURN_IF_ERROR(check_not_in_snapshot(inode_id));
   }
   ClientComponents& client = *components_;
-  CO_ASSIGN_OR_RETURN(const Operation operation,
-                      client.membership.begin_operation());
+  CO_ASSIGN_OR_RETURN(Operation operation, client.membership.begin_operation());
   const std::shared_ptr<OpenInode> inode = client.inodes.acquire(inode_id);
   CO_RETURN_IF_ERROR(co_await validate_open(client, operation, *inode));
   if (!mode.truncate) {
@@ -97,6 +96,7 @@ Task<Result<OpenedFile>> Client::open_file(InodeId inode_id, OpenMode mode) {
     co_return add_handle(client, operation, inode, mode, std::move(attributes));
   }
 
+  client.membership.watch_caller(operation, mode.caller_id);
   proto::Mutation mutation;
   proto::SetAttributes& request = *mutation.mutable_set_attributes();
   request.set_inode_id(to_integer(inode_id));

@@ -139,7 +139,8 @@ Task<void> OpenInodeTable::process_notice(proto::Notice notice,
   if (session_.get_id() != session_id) co_return;
   if (notice.has_handover()) {
     const auto inode = acquire(InodeId{notice.handover().inode_id()});
-    get_writer(inode).hand_over(LeaseEpoch{notice.handover().lease_epoch()});
+    get_writer(inode).hand_over(LeaseEpoch{notice.handover().lease_epoch()},
+                                notice.handover().erases_data());
   }
   for (const uint64_t inode_id : notice.report_when_closed().inode_ids()) {
     // Reported by the destructor, at once if this is the only reference.

@@ -35,6 +35,7 @@ Task<Result<proto::Attributes>> InodeOverwrite::run_mutation(
     inodes.cancel_truncation(node_, thread_id_);
   uint64_t version = inodes.get_version(node_);
   CO_ASSIGN_OR_RETURN(proto::Attributes attributes, co_await mutation);
+  co_await file_system_.pages.finish_resize(get_inode_id(node_));
   observe_other_changes(inodes, node_, attributes, fields);
   std::optional<uint64_t> neutral_size =
       co_await file_system_.pages.find_neutral_size(get_inode_id(node_));

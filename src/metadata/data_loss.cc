@@ -7,45 +7,87 @@
 #include "metadata/extent_map.h"
 #include "metadata/file_flags.h"
 #include "metadata/storage.pb.h"
+#include "metadata/write_leases.h"
 #include "protocol/file_ranges.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
 namespace {
 
-// A crashed member never reports, so its files keep these ranges, and each of
-// their commits parses them.
-constexpr int kMaxUnwrittenRangeCount = 128;
+// The starts and ends of disjoint ranges, in order.
+using OffsetList = google::protobuf::RepeatedField<uint64_t>;
+
+constexpr int kMaxUnwrittenRangeCountBeforeRules8 = 128;
 constexpr int kMaxUnnotifiedMemberCount = 256;
+constexpr int kMaxUnreportedLeaseCount = 256;
+
+OffsetList convert_to_offsets(const FileRangeList& ranges) {
+  OffsetList offsets;
+  for (const proto::Range& range : ranges) {
+    offsets.Add(range.address());
+    offsets.Add(range.address() + range.length());
+  }
+  return offsets;
+}
+
+FileRangeList convert_to_ranges(const OffsetList& offsets) {
+  FileRangeList ranges;
+  for (int index = 0; index < offsets.size(); index += 2) {
+    proto::Range& range = *ranges.Add();
+    range.set_address(offsets[index]);
+    range.set_length(offsets[index + 1] - offsets[index]);
+  }
+  return ranges;
+}
 
 proto::DataLossRecord load_record(const State& state, InodeId inode_id) {
   proto::DataLossRecord record;
   if (const std::string* row = state.data_losses.find_row(inode_id))
     CHECK(record.ParseFromString(*row));
+  if (!record.unwritten_ranges().empty()) {
+    *record.mutable_unwritten_offsets() =
+        convert_to_offsets(record.unwritten_ranges());
+    record.clear_unwritten_ranges();
+  }
   return record;
 }
 
-void store_record(State& state, InodeId inode_id,
+void store_record(Context& context, InodeId inode_id,
                   proto::DataLossRecord& record) {
   if (record.missing_ranges().empty()) record.clear_unnotified_member_names();
-  if (record.missing_ranges().empty() && record.unwritten_ranges().empty()) {
-    state.data_losses.erase_row(inode_id);
-  } else {
-    state.data_losses.put_row(inode_id, record.SerializeAsString());
+  if (record.missing_ranges().empty() && record.unwritten_offsets().empty()) {
+    context.state.data_losses.erase_row(inode_id);
+    return;
   }
+  if (context.rules_version < 8) {
+    *record.mutable_unwritten_ranges() =
+        convert_to_ranges(record.unwritten_offsets());
+    record.clear_unwritten_offsets();
+  }
+  context.state.data_losses.put_row(inode_id, record.SerializeAsString());
 }
 
 // At `max_count` ranges, a write inside one of them leaves it whole.
-void subtract_ranges(const RangeSet& written, size_t max_count,
-                     FileRangeList& list) {
-  RangeSet ranges = parse_file_ranges(list);
+OffsetList subtract_ranges(const OffsetList& offsets, const RangeSet& written,
+                           int max_count) {
+  const auto is_inside = [&](OffsetList::const_iterator successor) {
+    return (successor - offsets.begin()) % 2 == 1;
+  };
+  OffsetList result;
+  auto next = offsets.begin();
   for (const auto& [start, end] : written.get_ranges()) {
-    if (ranges.get_ranges().size() < max_count || start == 0 ||
-        !ranges.contains(start - 1, end - start + 2)) {
-      ranges.erase(start, end - start);
+    const auto first = std::lower_bound(next, offsets.end(), start);
+    result.Add(next, first);
+    next = std::upper_bound(first, offsets.end(), end);
+    if (first == next &&
+        (result.size() + (offsets.end() - next)) / 2 >= max_count) {
+      continue;
     }
+    if (is_inside(first)) result.Add(start);
+    if (is_inside(next)) result.Add(end);
   }
-  list = serialize_file_ranges(ranges);
+  result.Add(next, offsets.end());
+  return result;
 }
 
 // Also clears the mark.
@@ -70,11 +112,18 @@ void record_write(Context& context, InodeId inode_id, InodeRow& inode,
   add_written_ranges(written);
   proto::DataLossRecord record = load_record(context.state, inode_id);
   if (is_notified) record.clear_missing_ranges();
-  subtract_ranges(written, kMaxLostRangeCount,
-                  *record.mutable_missing_ranges());
-  subtract_ranges(written, kMaxUnwrittenRangeCount,
-                  *record.mutable_unwritten_ranges());
-  store_record(context.state, inode_id, record);
+  *record.mutable_missing_ranges() = convert_to_ranges(
+      subtract_ranges(convert_to_offsets(record.missing_ranges()), written,
+                      kMaxLostRangeCount));
+  OffsetList& unwritten = *record.mutable_unwritten_offsets();
+  unwritten = subtract_ranges(unwritten, written,
+                              context.rules_version >= 8
+                                  ? kMaxLostRangeCount
+                                  : kMaxUnwrittenRangeCountBeforeRules8);
+  // The whole file has been written again.
+  if (!written.empty() && (unwritten.empty() || unwritten[0] >= inode.size))
+    record.clear_unreported_lease_epochs();
+  store_record(context, inode_id, record);
   if (record.missing_ranges().empty()) return;
   set_file_flag(inode, FileFlag::kDataLoss, true);
   set_file_flag(inode, FileFlag::kLackedSpace, lacked_space);
@@ -89,12 +138,18 @@ RangeSet list_missing_ranges(const proto::DataLossRecord& record,
   // A truncation or an append has ended the tracking that began at the loss.
   if (record.base_write_version() > report.write_version()) return {};
   uint64_t written_start = 0;
-  for (const proto::Range& unwritten : record.unwritten_ranges()) {
-    ranges.erase(written_start, unwritten.address() - written_start);
-    written_start = unwritten.address() + unwritten.length();
+  const OffsetList& unwritten = record.unwritten_offsets();
+  for (int index = 0; index < unwritten.size(); index += 2) {
+    ranges.erase(written_start, unwritten[index] - written_start);
+    written_start = unwritten[index + 1];
   }
   ranges.erase(written_start, kMaxFileSize - written_start);
   return ranges;
+}
+
+bool has_unreported_lease(const State& state, InodeId inode_id) {
+  return state.data_losses.find_row(inode_id) != nullptr &&
+         !load_record(state, inode_id).unreported_lease_epochs().empty();
 }
 
 }  // namespace
@@ -112,7 +167,7 @@ void record_commit(Context& context, const proto::Commit& commit,
     // The program can have changed only one byte of each page.
     if (commit.has_writeback()) return;
     for (const proto::Slice& slice : commit.slices()) {
-      if (slice.has_extent())
+      if (slice.has_extent() && !slice.is_writeback())
         ranges.insert(slice.file_offset(), slice.length());
     }
   });
@@ -131,11 +186,47 @@ void track_later_writes(Context& context, InodeId inode_id) {
   if (context.rules_version < 7 || inode == nullptr || !S_ISREG(inode->mode))
     return;
   proto::DataLossRecord record = load_record(context.state, inode_id);
-  if (record.unwritten_ranges().empty())
+  if (record.unwritten_offsets().empty())
     record.set_base_write_version(get_write_version(*inode));
-  record.clear_unwritten_ranges();
-  record.add_unwritten_ranges()->set_length(kMaxFileSize);
-  store_record(context.state, inode_id, record);
+  record.clear_unwritten_offsets();
+  record.add_unwritten_offsets(0);
+  record.add_unwritten_offsets(kMaxFileSize);
+  store_record(context, inode_id, record);
+}
+
+void revoke_write_lease(Context& context, InodeId inode_id) {
+  const LeaseEpoch epoch = context.state.write_leases.get_row(inode_id).epoch;
+  release_write_lease(context, inode_id);
+  track_later_writes(context, inode_id);
+  if (context.rules_version < 8) return;
+  proto::DataLossRecord record = load_record(context.state, inode_id);
+  auto& epochs = *record.mutable_unreported_lease_epochs();
+  if (epochs.size() < kMaxUnreportedLeaseCount) {
+    epochs.Add(to_integer(epoch));
+  } else {
+    // No report has this epoch, so only a repair removes it.
+    epochs[0] = kMaxUint64;
+  }
+  store_record(context, inode_id, record);
+}
+
+void record_lease_report(Context& context, InodeId inode_id, LeaseEpoch epoch) {
+  const State& state = context.state;
+  const WriteLeaseRow* lease = state.write_leases.find_row(inode_id);
+  // A member can rejoin before its fenced generation is released.
+  if (lease != nullptr && lease->epoch == epoch &&
+      (lease->generation == context.sender ||
+       (context.rules_version >= 8 &&
+        state.members.get_row(lease->generation).name ==
+            state.members.get_row(context.sender).name))) {
+    release_write_lease(context, inode_id);
+  }
+  proto::DataLossRecord record = load_record(state, inode_id);
+  auto& epochs = *record.mutable_unreported_lease_epochs();
+  const auto entry = std::find(epochs.begin(), epochs.end(), to_integer(epoch));
+  if (entry == epochs.end()) return;
+  epochs.erase(entry);
+  store_record(context, inode_id, record);
 }
 
 void record_data_loss(Context& context, const proto::ReportDataLoss& report) {
@@ -157,7 +248,7 @@ void record_data_loss(Context& context, const proto::ReportDataLoss& report) {
     // The mark can be that of a later loss. A cleared one stays cleared.
     if (has_later_write && record.missing_ranges().empty()) return;
     if (sender_entry != names.end()) names.erase(sender_entry);
-    store_record(state, inode_id, record);
+    store_record(context, inode_id, record);
     if (!names.empty()) return;
   } else {
     RangeSet ranges = list_missing_ranges(record, report, has_later_write);
@@ -169,7 +260,7 @@ void record_data_loss(Context& context, const proto::ReportDataLoss& report) {
     *record.mutable_missing_ranges() = serialize_file_ranges(ranges);
     if (sender_entry == names.end() && names.size() < kMaxUnnotifiedMemberCount)
       record.add_unnotified_member_names(sender_name);
-    store_record(state, inode_id, record);
+    store_record(context, inode_id, record);
     set_file_flag(inode, FileFlag::kDataLoss, true);
   }
   set_file_flag(inode, FileFlag::kWriterNotified, report.is_writer_notified());
@@ -187,22 +278,27 @@ bool is_valid_loss_record(const std::string& row) {
   };
   proto::DataLossRecord record;
   return record.ParseFromString(row) && is_sorted(record.missing_ranges()) &&
-         is_sorted(record.unwritten_ranges());
+         is_sorted(record.unwritten_ranges()) &&
+         record.unwritten_offsets_size() % 2 == 0 &&
+         is_sorted(convert_to_ranges(record.unwritten_offsets()));
 }
 
 Result<void> check_publication(Context& context, InodeId inode_id,
                                bool replaces_file) {
   const InodeRow& inode = context.state.inodes.get_row(inode_id);
-  if (!has_file_flag(inode, FileFlag::kDataLoss) ||
-      (has_file_flag(inode, FileFlag::kWriterNotified) && !replaces_file)) {
+  const bool is_marked =
+      has_file_flag(inode, FileFlag::kDataLoss) &&
+      (replaces_file || !has_file_flag(inode, FileFlag::kWriterNotified));
+  if (!is_marked &&
+      !(replaces_file && has_unreported_lease(context.state, inode_id))) {
     return {};
   }
   context.effects.read_keys.push_back({inode_id});
   return make_error(has_file_flag(inode, FileFlag::kLackedSpace)
                         ? ErrorCode::kNoSpace
                         : ErrorCode::kStaleWriteLease,
-                    "inode_id={} lacks data that a mount had accepted",
-                    inode_id);
+                    "inode_id={} {} data that a mount had accepted", inode_id,
+                    is_marked ? "lacks" : "may lack");
 }
 
 }  // namespace arenafs::metadata

@@ -5,7 +5,8 @@
 // docs/promises.md.
 //
 // A report can arrive after other members' writes, so the store tracks the
-// writes to a file from the moment at which it takes a lease away.
+// writes to a file from the moment at which it takes a lease away. Until the
+// holder of a write lease reports, any part of the file can be missing.
 #pragma once
 
 #include "base/result.h"
@@ -22,9 +23,13 @@ void record_commit(Context& context, const proto::Commit& commit,
 void record_copy(Context& context, const proto::CopyRange& copy,
                  uint64_t copied_length, InodeRow& inode);
 
-// Follows the end of a write lease or an exclusive page lease whose holder may
-// have uncommitted data.
+// Follows the end of an exclusive page lease whose holder may have dirty pages.
 void track_later_writes(Context& context, InodeId inode_id);
+// Ends the file's write lease, whose holder may have uncommitted data.
+void revoke_write_lease(Context& context, InodeId inode_id);
+// The sender has ended its write lease `epoch`, and reports what it has
+// dropped. Releases that lease.
+void record_lease_report(Context& context, InodeId inode_id, LeaseEpoch epoch);
 
 // Requires a regular file, and valid `report.dropped_ranges`.
 void record_data_loss(Context& context, const proto::ReportDataLoss& report);
@@ -33,8 +38,8 @@ void record_data_loss(Context& context, const proto::ReportDataLoss& report);
 bool is_valid_loss_record(const std::string& row);
 
 // Fails with the cause of the loss, kNoSpace or else kStaleWriteLease, if the
-// inode must not get a new name. Once its writer is notified, that applies only
-// if it `replaces_file`.
+// inode must not get a new name. Before a report, and once its writer is
+// notified, that applies only if it `replaces_file`.
 Result<void> check_publication(Context& context, InodeId inode_id,
                                bool replaces_file);
 

@@ -184,8 +184,11 @@ void release_member(Context& context, Generation generation) {
   };
   while (const auto inode_id = find_next(state.indexes.leased_inodes)) {
     budget.charge_rows(kRowsPerRelease);
-    release_write_lease(context, *inode_id);
-    if (can_report_loss) track_later_writes(context, *inode_id);
+    if (can_report_loss) {
+      revoke_write_lease(context, *inode_id);
+    } else {
+      release_write_lease(context, *inode_id);
+    }
   }
   while (const auto inode_id = find_next(state.indexes.locked_inodes)) {
     if (can_report_loss && has_page_lease(state, generation, *inode_id))

@@ -44,6 +44,16 @@ bool WriteLeaseQueue::is_first(InodeId inode_id, Generation generation) const {
   return queues_.at(inode_id).positions.front().generation == generation;
 }
 
+void WriteLeaseQueue::record_erasure(InodeId inode_id, Generation generation) {
+  find_position(queues_.at(inode_id).positions, generation)->erases_data = true;
+}
+
+bool WriteLeaseQueue::has_erasure(InodeId inode_id) const {
+  const auto entry = queues_.find(inode_id);
+  return entry != queues_.end() &&
+         std::ranges::any_of(entry->second.positions, &Position::erases_data);
+}
+
 bool WriteLeaseQueue::escalate_request(InodeId inode_id, Generation generation,
                                        Duration delay, TimePoint now) {
   Position& position =

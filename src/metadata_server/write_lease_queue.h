@@ -42,11 +42,14 @@ class WriteLeaseQueue {
                       TimePoint now);
   // These require a request of the member for the inode.
   bool is_first(InodeId inode_id, Generation generation) const;
+  // The member waits to truncate the file to zero.
+  void record_erasure(InodeId inode_id, Generation generation);
   // Once the member's position is `delay` old, it may revoke. Returns whether
   // it is.
   bool escalate_request(InodeId inode_id, Generation generation, Duration delay,
                         TimePoint now);
 
+  bool has_erasure(InodeId inode_id) const;
   // Returns what must be done now about `lease`, the inode's current one.
   Action get_next_action(InodeId inode_id, const metadata::WriteLease& lease,
                          TimePoint now);
@@ -68,6 +71,7 @@ class WriteLeaseQueue {
     // Applies while `request_count` is zero.
     TimePoint expiry;
     bool may_revoke = false;
+    bool erases_data = false;
     std::optional<TimePoint> escalation_time;
   };
 

@@ -58,11 +58,8 @@ class Allocator {
   bool has_space() const;
   // A shortage is a series of acquisitions that ends with a grant or a refusal.
   uint64_t get_shortage_count() const { return shortage_count_; }
-  // Whether an acquisition is in progress, and nothing can be reserved.
-  bool is_waiting_for_grant() const {
-    return acquisition_count_ > 0 && !has_space();
-  }
-  // Whether the current shortage has lasted longer than an acquisition does.
+  // Whether the current shortage has lasted longer than an acquisition does,
+  // and the leader has recalled the grants during it.
   bool is_shortage_prolonged() const;
   // Waits for one attempt to acquire a grant, which need not bring space.
   // kNoSpace if the array was full in a shortage after the first
@@ -156,6 +153,7 @@ class Allocator {
   uint64_t shortage_count_ = 0;
   bool is_in_shortage_ = false;
   TimePoint shortage_start_time_;
+  TimePoint recall_time_ = TimePoint::min();
   // The value of `shortage_count_` when the array was last found full.
   uint64_t refused_shortage_count_ = 0;
   Condition space_changed_{runtime_};

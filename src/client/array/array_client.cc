@@ -130,7 +130,7 @@ Task<Result<proto::BlockResponse>> ArrayClient::write_blocks(
       operation, lun_id, envelope, runtime_.get_time() + attempt.timeout,
       std::move(payload), attempt);
   if (!reply.has_error()) co_return reply.get_value().message;
-  suspend_lun(lun_id, reply.get_error());
+  co_await handle_write_error(lun_id, reply.get_error());
   co_return reply.get_error();
 }
 
@@ -145,8 +145,31 @@ Task<Result<void>> ArrayClient::flush_lun(Operation operation, LunId lun_id,
       co_await call(operation, lun_id, request,
                     runtime_.get_time() + attempt.timeout, {}, attempt);
   if (!reply.has_error()) co_return {};
-  suspend_lun(lun_id, reply.get_error());
+  co_await handle_write_error(lun_id, reply.get_error());
   co_return reply.get_error();
+}
+
+// Each silent server would otherwise cost an upload its next, doubled timeout.
+Task<void> ArrayClient::handle_write_error(LunId lun_id, Error error) {
+  const bool is_further_timeout = error.code == ErrorCode::kTimeout &&
+                                  !suspended_luns_.empty() &&
+                                  !suspended_luns_.contains(lun_id);
+  suspend_lun(lun_id, error);
+  if (error.code != ErrorCode::kTimeout) co_return;
+  const TimePoint failure_time = runtime_.get_time();
+  const Semaphore::Permit permit = co_await verification_mutex_.acquire();
+  if (!is_further_timeout || verification_end_time_ >= failure_time) co_return;
+  COUNT_EVENT("client.servers_verified");
+  std::set<std::string> server_names;
+  std::vector<Task<bool>> probes;
+  for (const auto& [other_id, lun] : luns_) {
+    if (!suspended_luns_.contains(other_id) && !is_removed(other_id) &&
+        server_names.insert(lun.server_name()).second) {
+      probes.push_back(verify_lun(other_id));
+    }
+  }
+  std::ignore = co_await collect_all(runtime_, std::move(probes));
+  verification_end_time_ = runtime_.get_time();
 }
 
 Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
@@ -219,10 +242,8 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
         !lun->paths().empty()) {
       start_lun_reload();
     }
-    if (request.has_write()) {
-      last_write_time_ = connection.last_reply_time;
-      if (!attempt.is_failing()) upload_progress_time_ = last_write_time_;
-    }
+    if (request.has_write() && !attempt.is_failing())
+      upload_progress_time_ = connection.last_reply_time;
     if (!is_for_standby) {
       latencies_.record_request(lun_id, request.has_write(), transfer_size,
                                 runtime_.get_time() - start_time);
@@ -561,14 +582,6 @@ Task<bool> ArrayClient::verify_lun(LunId lun_id) {
     suspend_lun(lun_id, {ErrorCode::kIoError, "its disk is stalled"});
   }
   co_return !suspended_luns_.contains(lun_id);
-}
-
-TimePoint ArrayClient::get_write_progress_time() const {
-  TimePoint time = last_write_time_;
-  for (const auto& [lun_id, monitor] : monitors_) {
-    time = std::max(time, monitor.get_progress_time());
-  }
-  return time;
 }
 
 Error ArrayClient::explain_write_error(Error error) const {

@@ -91,8 +91,6 @@ class ArrayClient {
   std::vector<LunId> list_avoided_luns() const;
   // Call it when only the avoided LUNs can have space.
   void accept_slow_luns();
-  // Returns when a write was last acknowledged, or a backlog advanced.
-  TimePoint get_write_progress_time() const;
   // Returns when a write of an uploader that is not failing was last
   // acknowledged, or was found in a queue that advances.
   TimePoint get_upload_progress_time() const { return upload_progress_time_; }
@@ -160,6 +158,9 @@ class ArrayClient {
       LunId lun_id, Duration timeout, bool has_overdue_request = false,
       std::string standby_name = {});
   void suspend_lun(LunId lun_id, const Error& error);
+  // Suspends the LUN. After a timeout beside another suspension, it also waits
+  // until all other servers have been probed.
+  Task<void> handle_write_error(LunId lun_id, Error error);
   Task<Result<Reply<proto::BlockResponse>>> read_first_block(LunId lun_id);
   Task<void> announce_priority();
   Task<void> probe_lun(LunId lun_id, Duration delay);
@@ -190,13 +191,15 @@ class ArrayClient {
   // payloads.
   ConnectionPool connections_;
   ConnectionPool write_connections_;
-  TimePoint last_write_time_ = TimePoint::min();
   TimePoint upload_progress_time_ = TimePoint::min();
   // By name: until when a server counts as slow.
   std::map<std::string, TimePoint> slow_server_expiries_;
   std::map<LunId, ProgressMonitor> monitors_;
   std::map<std::pair<LunId, std::string>, ProgressMonitor> standby_monitors_;
   std::set<LunId> suspended_luns_;
+  // Of the probes of all servers.
+  Semaphore verification_mutex_{runtime_, 1};
+  TimePoint verification_end_time_ = TimePoint::min();
   // Until when a slow LUN takes no new data.
   std::map<LunId, TimePoint> avoidance_expiries_;
   TimePoint no_space_expiry_ = TimePoint::min();

@@ -12,8 +12,10 @@ constexpr uint64_t kMinCachedChunkSize = 256 * kKiB;
 constexpr Duration kUsagePeriod = 5s;
 // The reads between two halvings of the counts, per chunk of capacity.
 constexpr uint64_t kSampleLengthPerChunk = 32;
-// Covers the transfers that are charged before their buffers are allocated.
-constexpr uint64_t kPoolSlack = 32 * kMiB;
+// Covers the transfers that are charged before their buffers are allocated. A
+// `memory_limit` below the default gets a sixteenth of itself.
+constexpr uint64_t kMaxPoolSlack = 32 * kMiB;
+constexpr uint64_t kPoolSlackDivisor = 7;
 
 }  // namespace
 
@@ -75,7 +77,8 @@ void ChunkCache::record_other_usage(uint64_t used_size) {
   // Small buffers cannot reuse the slots that evictions and commits have freed.
   const uint64_t total_size = used_size + chunks_.get_total_size();
   TransferPool::get_instance().limit_free_memory(
-      limit - std::min(limit, total_size) + kPoolSlack);
+      limit - std::min(limit, total_size) +
+      std::min(kMaxPoolSlack, limit_ / kPoolSlackDivisor));
 }
 
 uint32_t ChunkCache::count_read(const Key& key) {

@@ -1,7 +1,9 @@
 #include "client/read/chunk_cache.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
+#include <cstring>
 #include <random>
 
 namespace arenafs {
@@ -76,6 +78,24 @@ TEST_F(ChunkCacheTest, YieldsMemoryAtOnceAndRegainsItLater) {
   scheduler_.now += 10s;
   cache_.record_other_usage(0);
   fill_cache();
+}
+
+TEST_F(ChunkCacheTest, FreeSlotsOfASmallLimitAreReturnedToTheKernel) {
+  std::vector<std::byte*> addresses;
+  {
+    BufferList buffers;
+    while (buffers.size() < 40) {
+      buffers.push_back(Buffer::allocate(kMiB));
+      std::memset(addresses.emplace_back(buffers.back().data()), 1, kMiB);
+    }
+  }
+  cache_.record_other_usage(17 * kMiB);
+  const auto is_resident = [](std::byte* address) {
+    unsigned char status = 0;
+    return mincore(address, kBlockSize, &status) == 0 && (status & 1) != 0;
+  };
+  // The pool keeps at most one region.
+  EXPECT_LE(std::ranges::count_if(addresses, is_resident), 15);
 }
 
 }  // namespace

@@ -10,7 +10,6 @@
 namespace arenafs {
 namespace {
 
-constexpr Duration kInterruptPollInterval = 200ms;
 constexpr Duration kMinReadaheadInterval = 5ms;
 constexpr int kMaxUnstableAttemptCount = 16;
 // After these, a seek continues in the newer version of a changing file. Each
@@ -197,7 +196,7 @@ Task<Result<std::shared_ptr<ReadWindow::Piece>>> FileReader::read_pieces(
       const TimePoint now = context_.runtime.get_time();
       TimePoint deadline = context_.membership.get_wait_deadline(operation);
       if (is_interrupted)
-        deadline = std::min(deadline, now + kInterruptPollInterval);
+        deadline = std::min(deadline, now + kKillPollInterval);
       // One slow server must not keep the others from their part of the file.
       if (window_.has_unrequested_readahead()) {
         deadline = std::min(
@@ -207,7 +206,7 @@ Task<Result<std::shared_ptr<ReadWindow::Piece>>> FileReader::read_pieces(
       CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
       if (is_notified) continue;
       if (is_interrupted &&
-          context_.runtime.get_time() >= start_time + kInterruptPollInterval &&
+          context_.runtime.get_time() >= start_time + kKillPollInterval &&
           is_interrupted()) {
         co_return make_error(ErrorCode::kInterrupted, "the reader was killed");
       }

@@ -83,7 +83,6 @@ Result<void> Membership::check_operation(const Operation& operation) const {
 }
 
 TimePoint Membership::get_wait_deadline(const Operation& operation) const {
-  constexpr Duration kKillPollInterval = 200ms;
   const TimePoint poll_time = std::max(operation.killed_caller_deadline,
                                        runtime_.get_time() + kKillPollInterval);
   return operation.is_background()

@@ -14,6 +14,8 @@ enum class CallerId : uint32_t {};
 
 // How long an operation continues for a caller that has been killed.
 inline constexpr Duration kKilledCallerTimeout = 2s;
+// How often a wait tests whether its caller has been killed.
+inline constexpr Duration kKillPollInterval = 200ms;
 
 // The scope of one piece of work. Every wait and retry in the client checks it.
 // A foreground operation serves a caller: it fails at its deadline and as soon

@@ -15,6 +15,7 @@ bool merge_reports(const proto::ReportDataLoss& report,
       report.is_writer_notified() != queued.is_writer_notified() ||
       report.lease_epoch() != queued.lease_epoch() ||
       report.lacked_space() != queued.lacked_space() ||
+      report.is_intact() != queued.is_intact() ||
       report.dropped_ranges_size() + queued.dropped_ranges_size() >
           kMaxLostRangeCount) {
     return false;
@@ -74,6 +75,14 @@ void FailureReporter::report_data_loss(const proto::ReportDataLoss& report) {
   *queue.emplace_back().mutable_report_data_loss() = report;
   ++pending_report_count_;
   if (queue.size() == 1) runtime_.spawn(send_loss_reports(inode_id));
+}
+
+void FailureReporter::report_intact_file(InodeId inode_id, LeaseEpoch epoch) {
+  proto::ReportDataLoss report;
+  report.set_inode_id(to_integer(inode_id));
+  report.set_lease_epoch(to_integer(epoch));
+  report.set_is_intact(true);
+  report_data_loss(report);
 }
 
 Task<void> FailureReporter::wait_for_loss_reports(InodeId inode_id,

@@ -24,6 +24,8 @@ class FailureReporter {
   void report_failed_read(InodeId inode_id, const Error& cause);
   // The reports of one file are applied in order.
   void report_data_loss(const proto::ReportDataLoss& report);
+  // Such a report for a write lease that has failed without uncommitted data.
+  void report_intact_file(InodeId inode_id, LeaseEpoch epoch);
   bool has_loss_reports(InodeId inode_id) const {
     return loss_reports_.contains(inode_id);
   }

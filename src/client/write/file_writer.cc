@@ -23,8 +23,8 @@ constexpr Duration kLeaseRetryDelay = 1ms;
 constexpr Duration kStallPollInterval = 50ms;
 // Allows an upload to leave a full LUN and a silent one.
 constexpr Duration kBlockedUploadTimeout = 5s;
-// In membership leases: how long a handover waits for uploads that fail or lack
-// space.
+// In membership leases: how long a handover waits for a commit while no upload
+// advances.
 constexpr int kMaxRecoveryLeaseCount = 6;
 
 // Returns a commit that only proves that the sender holds the lease.
@@ -81,9 +81,8 @@ struct FileWriter::Lease {
   uint64_t sent_position = 0;
   // The log position after the last write with `clear_privileges`.
   uint64_t unprivileged_end = 0;
-  // The same for the last writeback, and for the first append that no commit
-  // has covered. See Commit.has_append.
-  uint64_t writeback_end = 0;
+  // The same for the first append that no commit has covered. See
+  // Commit.has_append.
   std::optional<uint64_t> append_end;
   // That option of the last write, and when the release that it defers starts.
   bool has_next_part = false;
@@ -204,11 +203,25 @@ Task<Result<void>> FileWriter::flush_or_drop(Operation operation) {
   co_return {};
 }
 
-Task<Result<void>> FileWriter::settle_writes(Operation& operation) {
-  const LossCursor cursor = loss_state_.get_cursor();
-  Result<void> result = co_await flush(operation, /*release=*/false);
-  if (loss_state_.check_failures(cursor).has_error()) co_return {};
-  co_return std::move(result);
+Task<Result<void>> FileWriter::settle_writes(
+    Operation& operation, std::function<bool()> is_interrupted) {
+  const std::shared_ptr<Lease> lease = lease_;
+  if (!lease) co_return {};
+  const uint64_t end = lease->log.get_end();
+  request_commit(/*release=*/false);
+  while (lease->log.get_start() < end) {
+    const Result<void> result = co_await wait_for_change(
+        *changed_, operation,
+        is_interrupted ? context_.runtime.get_time() + kKillPollInterval
+                       : kNoDeadline);
+    if (lease->failure) break;
+    if (result.has_error())
+      co_return context_.array.explain_write_error(result.get_error());
+    if (is_interrupted && is_interrupted())
+      co_return make_error(ErrorCode::kInterrupted,
+                           "the wait for a commit was interrupted");
+  }
+  co_return {};
 }
 
 void FileWriter::request_commit(bool release) {
@@ -310,31 +323,27 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
   co_return std::move(result);
 }
 
-void FileWriter::hand_over(LeaseEpoch epoch) {
+void FileWriter::hand_over(LeaseEpoch epoch, bool erases_data) {
   COUNT_EVENT("client.handover");
   if (lease_ && lease_->epoch == epoch) {
     request_commit(/*release=*/true);
-    report_handover_progress();
+    report_handover_progress(erases_data);
   } else {
     context_.runtime.spawn(release_unknown_lease(owner_.lock(), epoch));
   }
 }
 
 // The leader repeats its notice until the lease is released.
-void FileWriter::report_handover_progress() {
+void FileWriter::report_handover_progress(bool erases_data) {
   const TimePoint now = context_.runtime.get_time();
   std::optional<TimePoint>& report_time = lease_->handover_report_time;
   if (!report_time) report_time = lease_->handover_start_time = now;
   if (now - *report_time < context_.timers.membership_lease / 6) return;
-  // On a nearly full array, the members take turns with one grant.
-  const bool is_queued_for_space = context_.allocator.is_waiting_for_grant() &&
-                                   context_.array.get_suspended_luns().empty();
-  // Unlike uploads that advance, these two can continue for ever.
+  // The array can return, or get space, but that wait must have an end.
   const bool is_recovering =
-      now - lease_->handover_start_time <
-          kMaxRecoveryLeaseCount * context_.timers.membership_lease &&
-      (is_queued_for_space ||
-       context_.array.get_write_progress_time() > *report_time);
+      !erases_data &&
+      now - std::max(lease_->handover_start_time, lease_->progress_time) <
+          kMaxRecoveryLeaseCount * context_.timers.membership_lease;
   const bool is_preparing_write =
       lease_->is_preparing_write && !lease_->uploader.is_failing();
   if (!is_recovering && !is_preparing_write &&
@@ -353,7 +362,10 @@ void FileWriter::fail(const Error& error) {
   spdlog::warn("dropping {} uncommitted bytes of inode_id={}: {}",
                lease_->log.get_end() - lease_->log.get_start(), inode_id_,
                error.message);
-  if (!lease_->log.empty()) {
+  // Either report releases the lease, so that no write precedes it.
+  if (lease_->log.empty()) {
+    context_.failures.report_intact_file(inode_id_, lease_->epoch);
+  } else {
     // The pages can hold the dropped data.
     context_.recall_pages(inode_id_);
     context_.losses.record_loss(
@@ -363,16 +375,9 @@ void FileWriter::fail(const Error& error) {
                         lease_->log.get_file_ranges()),
                     .write_version = write_version_,
                     .lease_epoch = lease_->epoch});
-  }
-  if (lease_->operation.generation == context_.membership.get_generation()) {
     // The handle may never be closed, and a fence lists only leased files.
-    // The report of a loss releases the lease, so that no write precedes it.
-    if (!lease_->log.empty()) {
+    if (lease_->operation.generation == context_.membership.get_generation())
       context_.failures.report_failure(inode_id_, error);
-    } else {
-      context_.metadata.spawn_mutation(
-          make_lease_release(inode_id_, lease_->epoch));
-    }
   }
   lease_->failure = error;
   // A write that waits for memory keeps the lease alive, so free its log now.
@@ -623,20 +628,19 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation& operation,
   }
 
   if (lease->log.empty()) lease->progress_time = context_.runtime.get_time();
+  const bool is_writeback = options.prepare_data != nullptr;
   if (WriteLog::should_adopt(data)) {
-    lease->log.adopt(file_offset, data);
+    lease->log.adopt(file_offset, data, is_writeback);
   } else {
     const BufferList storage = lease->log.prepare_append(data.size());
     const auto copy_data = [&] { copy_to_buffers(data.get_span(), storage); };
     co_await context_.runtime.run_unlocked(data.size(), copy_data);
     if (lease->failure) co_return *lease->failure;
-    lease->log.append(file_offset, data.size());
+    lease->log.append(file_offset, data.size(), is_writeback);
   }
   // A writeback has whole pages, of which the program can have changed one
   // byte.
-  if (options.prepare_data) {
-    lease->writeback_end = lease->log.get_end();
-  } else {
+  if (!is_writeback) {
     const bool is_append =
         !offset || (options.has_append_flag && file_offset == lease->size);
     if (is_append && !lease->append_end)
@@ -683,10 +687,12 @@ TimePoint FileWriter::get_upload_progress_time() const {
 }
 
 Task<Result<void>> FileWriter::wait_for_change(Condition& condition,
-                                               Operation& operation) {
+                                               Operation& operation,
+                                               TimePoint wake_time) {
   const Membership& membership = context_.membership;
   CO_RETURN_IF_ERROR(membership.check_operation(operation));
-  co_await condition.wait(membership.get_wait_deadline(operation));
+  co_await condition.wait(
+      std::min(wake_time, membership.get_wait_deadline(operation)));
   operation.extend_deadline(get_upload_progress_time() +
                             context_.timers.operation_timeout / 2);
   operation.extend_deadline(lease_wait_deadline_);
@@ -740,7 +746,6 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
       *commit.mutable_modification_time() =
           make_timestamp(lease->write_times.take_commit_time_ns(end));
       commit.set_clear_privileges(lease->must_clear_privileges());
-      commit.set_has_writeback(lease->log.get_start() < lease->writeback_end);
       commit.set_has_append(lease->append_end && *lease->append_end <= end);
       if (commit.has_append()) lease->append_end.reset();
     }

@@ -74,7 +74,9 @@ class FileWriter {
   // Starts a flush without waiting.
   void request_commit(bool release);
   // Waits until every accepted write is either committed or dropped.
-  Task<Result<void>> settle_writes(Operation& operation);
+  // kInterrupted once `is_interrupted`, which may be null, returns true.
+  Task<Result<void>> settle_writes(
+      Operation& operation, std::function<bool()> is_interrupted = nullptr);
   // Commits every accepted write, then applies `mutation` before any later one.
   // A Commit or a CopyRange gets the write lease and its epoch first. Fails if
   // such a write is dropped, unless `mutation` is a truncation that erases it.
@@ -83,8 +85,8 @@ class FileWriter {
       Operation operation, proto::Mutation mutation,
       bool must_keep_size = false);
   // Commits and releases the lease with `epoch`, even if its acquisition was
-  // never acknowledged.
-  void hand_over(LeaseEpoch epoch);
+  // never acknowledged. See Notice.Handover for `erases_data`.
+  void hand_over(LeaseEpoch epoch, bool erases_data);
   // Records whether a program may still be writing the file. A write sets it.
   // See metadata/open_writers.h.
   void set_file_open(bool is_open);
@@ -129,8 +131,8 @@ class FileWriter {
                                          const proto::Mutation& mutation);
   // Whether `mutation` is a truncation that erases every pending write.
   bool erases_pending_writes(const proto::Mutation& mutation) const;
-  // Makes the leader extend a handover while the uploads advance.
-  void report_handover_progress();
+  // Makes the leader extend a handover while the writes can still be committed.
+  void report_handover_progress(bool erases_data);
   // Whether `mutation` has the same result with and without the dropped writes.
   bool erases_lost_writes(const proto::Mutation& mutation);
   Task<Result<void>> acquire_lease(Operation& operation);
@@ -155,9 +157,10 @@ class FileWriter {
   void set_next_part(bool has_next_part);
   // Returns when the uploads that this file can wait for have last advanced.
   TimePoint get_upload_progress_time() const;
-  // As Membership::wait_for_change(), for a change that needs uploads.
-  Task<Result<void>> wait_for_change(Condition& condition,
-                                     Operation& operation);
+  // As Membership::wait_for_change(), for a change that needs uploads. Also
+  // returns at `wake_time`.
+  Task<Result<void>> wait_for_change(Condition& condition, Operation& operation,
+                                     TimePoint wake_time = kNoDeadline);
   // Waits once for the uploads and commits of `lease`. Fails if the lease did.
   Task<Result<void>> wait_for_progress(Operation& operation,
                                        const Lease& lease);

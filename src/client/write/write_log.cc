@@ -69,7 +69,8 @@ bool WriteLog::should_adopt(const Buffer& data) {
          2 * data.size() >= data.get_storage_size();
 }
 
-void WriteLog::adopt(uint64_t file_offset, const Buffer& data) {
+void WriteLog::adopt(uint64_t file_offset, const Buffer& data,
+                     bool is_writeback) {
   CHECK(!std::exchange(is_append_prepared_, true));
   // The unused end of the last chunk moves behind `data`.
   std::optional<Chunk> spare;
@@ -87,7 +88,7 @@ void WriteLog::adopt(uint64_t file_offset, const Buffer& data) {
     capacity_end_ += spare->storage.size();
     chunks_.push_back(std::move(*spare));
   }
-  append(file_offset, data.size());
+  append(file_offset, data.size(), is_writeback);
 }
 
 void WriteLog::add_chunk(const Buffer& storage) {
@@ -97,13 +98,14 @@ void WriteLog::add_chunk(const Buffer& storage) {
   capacity_end_ += storage.size();
 }
 
-void WriteLog::append(uint64_t file_offset, uint64_t length) {
+void WriteLog::append(uint64_t file_offset, uint64_t length,
+                      bool is_writeback) {
   CHECK(std::exchange(is_append_prepared_, false));
-  if (!segments_.empty() &&
+  if (!segments_.empty() && segments_.back().is_writeback == is_writeback &&
       segments_.back().file_offset + segments_.back().length == file_offset) {
     segments_.back().length += length;
   } else {
-    segments_.push_back({end_, length, file_offset});
+    segments_.push_back({end_, length, file_offset, is_writeback});
   }
   end_ += length;
   if (!write_ends_.empty() &&
@@ -157,6 +159,7 @@ void WriteLog::add_slices(uint64_t position, const proto::Extent& extent,
     proto::Slice& slice = *commit.add_slices();
     slice.set_file_offset(segment.file_offset + start - segment.position);
     slice.set_length(end - start);
+    slice.set_is_writeback(segment.is_writeback);
     *slice.mutable_extent() = extent;
     slice.set_extent_offset(static_cast<uint32_t>(start - position));
     commit.set_minimum_size(
@@ -172,7 +175,7 @@ void WriteLog::trim(uint64_t position) {
     const uint64_t length =
         std::min(segment.length, position - segment.position);
     segment = {segment.position + length, segment.length - length,
-               segment.file_offset + length};
+               segment.file_offset + length, segment.is_writeback};
     if (segment.length == 0) segments_.pop_front();
   }
   while (!write_ends_.empty() && write_ends_.front() <= position)

@@ -44,12 +44,14 @@ class WriteLog {
 
   // Returns storage for the next `length` bytes. Fill it, then call append().
   BufferList prepare_append(uint64_t length);
-  void append(uint64_t file_offset, uint64_t length);
+  // See Slice.is_writeback.
+  void append(uint64_t file_offset, uint64_t length, bool is_writeback = false);
 
   // Whether `data` is long, and fills enough of its storage to be kept.
   static bool should_adopt(const Buffer& data);
   // Appends `data` without a copy.
-  void adopt(uint64_t file_offset, const Buffer& data);
+  void adopt(uint64_t file_offset, const Buffer& data,
+             bool is_writeback = false);
 
   BufferList get_data(uint64_t position, uint64_t length) const;
   // Returns the writes to [file_offset, file_offset + length), oldest first.
@@ -72,6 +74,7 @@ class WriteLog {
     uint64_t position;
     uint64_t length;
     uint64_t file_offset;
+    bool is_writeback;
   };
 
   void add_chunk(const Buffer& storage);

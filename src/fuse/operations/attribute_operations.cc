@@ -134,6 +134,9 @@ Task<Result<void>> get_attributes(Request request, fuse_ino_t node,
   const bool is_in_snapshot = is_snapshot_inode(inode_id);
   if (is_in_snapshot && handle == nullptr)
     CO_RETURN_IF_ERROR(co_await reject_write_test(request, attributes));
+  if (is_own_thread(thread_id))
+    co_await file_system.pages.raise_size_during_resize(inode_id,
+                                                        attributes.size());
   const uint64_t size =
       co_await file_system.pages.refresh_size(attributes, thread_id);
   attributes.set_size(size);
@@ -285,8 +288,8 @@ Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
       co_return co_await resize_copy(request.get_client(), std::move(update));
   }
   Result<proto::Attributes> result =
-      co_await request.get_client().set_attributes(std::move(update), file,
-                                                   must_keep_size);
+      co_await request.get_client().set_attributes(
+          std::move(update), file, must_keep_size, request.get_caller_id());
   if (!must_keep_size || !result.has_error(ErrorCode::kFailedPrecondition))
     co_return std::move(result);
   co_return co_await request.get_client().get_attributes(get_inode_id(node));
@@ -333,6 +336,9 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
       const PageScope change,
       co_await file_system.pages.begin_attribute_change(
           inode_id, /*changes_data=*/(fields & FUSE_SET_ATTR_SIZE) != 0));
+  const PageScope resize = (fields & FUSE_SET_ATTR_SIZE) != 0
+                               ? file_system.pages.begin_resize(inode_id)
+                               : PageScope();
   InodeOverwrite overwrite(request, node);
   proto::SetAttributes requested = make_update(node, values, fields);
   if (requested.has_size()) requested.set_caller_uid(request.get_context().uid);

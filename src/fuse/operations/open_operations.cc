@@ -40,6 +40,7 @@ Task<Result<OpenedFile>> open_inode(Request request, InodeId inode_id,
                                     int flags) {
   OpenMode mode = get_open_mode(flags);
   mode.clear_privileges = mode.truncate && request.must_clear_privileges();
+  mode.caller_id = request.get_caller_id();
   return request.get_client().open_file(inode_id, mode);
 }
 

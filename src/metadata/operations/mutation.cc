@@ -41,6 +41,10 @@ MutationOutcome apply_operation(Context& context,
     return make_error(ErrorCode::kWouldBlock,
                       "another member holds a shared page lease");
   }
+  if (mutation.has_silent_writer()) {
+    return make_error(ErrorCode::kWouldBlock,
+                      "the holder of the write lease has not answered");
+  }
   switch (mutation.operation_case()) {
     case proto::Mutation::kCreate:
       return apply_create(context, mutation.create());

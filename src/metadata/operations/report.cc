@@ -3,7 +3,6 @@
 #include "metadata/extent_map.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
-#include "metadata/write_leases.h"
 #include "protocol/file_ranges.h"
 
 namespace arenafs::metadata {
@@ -31,11 +30,8 @@ MutationOutcome apply_report_data_loss(Context& context,
   }
   for (const proto::Range& range : request.dropped_ranges())
     RETURN_IF_ERROR(check_file_range(range.address(), range.length()));
-  if (!check_lease_held(context, inode_id, LeaseEpoch{request.lease_epoch()})
-           .has_error()) {
-    release_write_lease(context, inode_id);
-  }
-  record_data_loss(context, request);
+  record_lease_report(context, inode_id, LeaseEpoch{request.lease_epoch()});
+  if (!request.is_intact()) record_data_loss(context, request);
   return proto::MutationResult();
 }
 

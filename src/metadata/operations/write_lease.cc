@@ -45,8 +45,7 @@ void apply_revoke_write_lease(Context& context,
     record_failed_close(context, lease->generation, inode_id,
                         "write lease was revoked");
   }
-  release_write_lease(context, inode_id);
-  track_later_writes(context, inode_id);
+  revoke_write_lease(context, inode_id);
 }
 
 }  // namespace arenafs::metadata

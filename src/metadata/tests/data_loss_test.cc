@@ -29,8 +29,9 @@ class DataLossTest : public DirectorySnapshotTest {
   void report_loss(const std::string& options =
                        "dropped_ranges {address: 100 length: 100}") {
     const uint64_t writer = std::exchange(sender, first_member);
-    get_result("report_data_loss {inode_id: $ write_version: $ $}",
-               file.inode_id, lost_version, options);
+    get_result(
+        "report_data_loss {inode_id: $ write_version: $ lease_epoch: $ $}",
+        file.inode_id, lost_version, lost_version, options);
     sender = writer;
   }
   void switch_to_second_member() {
@@ -46,6 +47,19 @@ class DataLossTest : public DirectorySnapshotTest {
     run_command("release_member {generation: $}", first_member);
     first_member = join_member("first");
     switch_to_second_member();
+  }
+  bool can_replace_file() {
+    const auto code =
+        rename_entry(kRoot, "file", kRoot, "other", "exchange: true");
+    if (code == kSuccess)
+      rename_entry(kRoot, "file", kRoot, "other", "exchange: true");
+    return code == kSuccess;
+  }
+  void report_intact_file(uint64_t lease_epoch) {
+    const uint64_t writer = std::exchange(sender, first_member);
+    get_result("report_data_loss {inode_id: $ lease_epoch: $ is_intact: true}",
+               file.inode_id, lease_epoch);
+    sender = writer;
   }
   bool has_data_loss() {
     const bool is_marked =
@@ -115,6 +129,7 @@ TEST_F(DataLossTest, LateReportSparesAReplacedFile) {
   report_loss();
   EXPECT_FALSE(has_data_loss());
   revoke_lease();
+  report_intact_file(file.lease_epoch);
   report_loss();
   EXPECT_FALSE(has_data_loss());
 }
@@ -148,6 +163,48 @@ TEST_F(DataLossTest, NotificationCoversOnlyItsOwnMountsLoss) {
   report_loss("is_writer_notified: true");
   write_range(0, 1);
   EXPECT_FALSE(has_data_loss());
+}
+
+TEST_F(DataLossTest, FileOfFencedWriterReplacesNoFileUntilItsReport) {
+  fence_first_member();
+  write_range(1, 299);
+  SnapshotReader reader(machine);
+  machine = load_chunks(read_chunks(reader)).get_value();
+  report_intact_file(lost_version + 1);
+  EXPECT_FALSE(can_replace_file());
+  EXPECT_EQ(rename_entry(kRoot, "file", kRoot, "new"), kSuccess);
+  EXPECT_EQ(rename_entry(kRoot, "new", kRoot, "file"), kSuccess);
+  report_intact_file(lost_version);
+  EXPECT_TRUE(can_replace_file());
+}
+
+TEST_F(DataLossTest, ReportCanPrecedeTheReleaseOfItsGeneration) {
+  const uint64_t fenced_member = first_member;
+  fence_member(fenced_member);
+  sender = first_member = join_member("first");
+  report_intact_file(lost_version);
+  run_command("release_member {generation: $}", fenced_member);
+  EXPECT_TRUE(can_replace_file());
+}
+
+TEST_F(DataLossTest, RewriteOfTheWholeFileNeedsNoReport) {
+  revoke_lease();
+  write_range(100, 200);
+  EXPECT_FALSE(can_replace_file());
+  write_range(0, 100);
+  EXPECT_TRUE(can_replace_file());
+}
+
+TEST_F(DataLossTest, EarlierRulesAwaitNoReportAndTrackFewerRanges) {
+  rules_version = 7;
+  revoke_lease();
+  EXPECT_TRUE(can_replace_file());
+  // The last two writes would make a 129th range.
+  for (uint64_t index = 0; index < 129; ++index) write_range(2 * index + 1, 1);
+  report_loss("dropped_ranges {address: 253 length: 1}");
+  EXPECT_FALSE(has_data_loss());
+  report_loss("dropped_ranges {address: 255 length: 1}");
+  EXPECT_TRUE(has_data_loss());
 }
 
 TEST_F(DataLossTest, RangesAreBoundedAndEndWithTheInode) {

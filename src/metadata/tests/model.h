@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -24,11 +26,19 @@ struct ModelInode {
   bool is_unlinked = false;
   uint64_t byte_limit = UINT64_MAX;
   uint64_t inode_limit = UINT64_MAX;
+  bool is_leased = false;
+  // Present from a crash of the lease's holder until a repair.
+  std::optional<std::set<uint64_t>> rewritten_offsets;
 
-  void write_bytes(uint64_t offset, const std::vector<ByteOrigin>& data) {
+  void write_bytes(uint64_t offset, const std::vector<ByteOrigin>& data,
+                   bool is_hole = false) {
     if (data.empty()) return;
     bytes.resize(std::max(bytes.size(), offset + data.size()));
     std::copy(data.begin(), data.end(), &bytes[offset]);
+    if (!rewritten_offsets) return;
+    for (uint64_t index = 0; !is_hole && index < data.size(); ++index)
+      rewritten_offsets->insert(offset + index);
+    if (rewritten_offsets->size() == bytes.size()) rewritten_offsets.reset();
   }
 };
 
@@ -105,7 +115,10 @@ class Model {
         is_exchange   ? target != 0 && !contains_inode(target, source_parent_id)
         : target == 0 ? is_insertable(target_parent_id, target_name)
                       : is_deletable(target, is_directory(source));
-    if (!is_allowed) return false;
+    if (!is_allowed || (target != 0 && inodes_.at(source).rewritten_offsets) ||
+        (is_exchange && inodes_.at(target).rewritten_offsets)) {
+      return false;
+    }
     inodes_.at(source_parent_id).entries.erase(source_name);
     if (is_exchange) inodes_.at(source_parent_id).entries[source_name] = target;
     inodes_.at(target_parent_id).entries[target_name] = source;

@@ -138,19 +138,22 @@ class RandomTest : public SeededStateTest {
         run_mutation("acquire_write_lease {inode_id: $}", inode_id) == kSuccess,
         !inode.is_directory);
     if (inode.is_directory) return;
+    inode.is_leased = true;
     const LeasedFile file{inode_id, get_index()};
     const uint64_t offset = draw_integer(kMaxOffset);
     switch (draw_integer(6)) {
       case 0:
         get_result("set_attributes {inode_id: $ size: $}", inode_id, offset);
         inode.bytes.resize(offset);
+        inode.rewritten_offsets.reset();
         break;
       case 1:
         ASSERT_EQ(commit_slices(file, offset + 30,
                                 {parse_message<proto::Slice>(
                                     "file_offset: $ length: 30", offset)}),
                   kSuccess);
-        inode.write_bytes(offset, std::vector<ByteOrigin>(30));
+        inode.write_bytes(offset, std::vector<ByteOrigin>(30),
+                          /*is_hole=*/true);
         break;
       case 2:
         copy_data(file);
@@ -178,6 +181,10 @@ class RandomTest : public SeededStateTest {
     const uint64_t previous = std::exchange(sender, join_member("first"));
     run_command("release_member {generation: $}", previous);
     free_addresses.clear();
+    for (auto& [inode_id, inode] : model.get_inodes()) {
+      if (std::exchange(inode.is_leased, false))
+        inode.rewritten_offsets.emplace();
+    }
   }
 
   void reclaim_random_inode() {

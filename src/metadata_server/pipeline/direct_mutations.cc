@@ -4,6 +4,7 @@
 #include "metadata_server/coherence/early_recall.h"
 #include "metadata_server/pipeline/request_arena.h"
 #include "metadata_server/quota_moves.h"
+#include "metadata_server/rename_writers.h"
 #include "metadata_server/requests/requests.h"
 #include "metadata_server/time_updates.h"
 
@@ -59,6 +60,7 @@ std::optional<PreparedMutation> prepare_mutation(LeaderTerm& term,
   PreparedMutation prepared{Generation{mutation.generation()}};
   if (!is_admissible(term, call.get_principal(), prepared.generation) ||
       updates_time_of_leased_file(term, mutation) ||
+      !list_leased_replacements(term, mutation).empty() ||
       !list_entering_inodes(term, mutation).empty()) {
     return std::nullopt;
   }

@@ -6,6 +6,7 @@
 #include "metadata_server/coherence/cache_updates.h"
 #include "metadata_server/coherence/directory_prefetch.h"
 #include "metadata_server/quota_moves.h"
+#include "metadata_server/rename_writers.h"
 #include "metadata_server/requests/lease_requests.h"
 #include "metadata_server/requests/requests.h"
 #include "metadata_server/time_updates.h"
@@ -259,6 +260,8 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
   const bool needs_space =
       request.has_acquire_grant() && !request.acquire_grant().is_prefetch();
   co_await wait_for_earlier_writes(term, request);
+  if (request.has_rename())
+    co_await wait_for_rename_writers(term, request, deadline);
   std::vector<InodeId> entering_ids = list_entering_inodes(term, request);
   CO_ASSIGN_OR_RETURN(
       AppliedCommand applied,

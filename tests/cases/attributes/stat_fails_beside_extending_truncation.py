@@ -2,8 +2,8 @@
 under 4 s and misses one commit of B. A later `stat` on A gives EIO after 10 s. Nobody is fenced,
 and the `truncate` succeeds.
 
-The kernel accepts no size during the truncation, the leader's notice is not repeated, and
-verify_inode() fails after 10,000 attempts. Promises R1 and FC1 (L28 admits it).
+The kernel accepts no size from a reply during the truncation, and the leader's notice is not
+repeated.
 """
 
 import contextlib
@@ -16,8 +16,6 @@ from case_calls import try_call
 from case_setup import (IS_CONTROL, MIB, TRIGGER_NOT_REACHED, assert_correct, run_and_exit,
                         start_cluster)
 from harness import wait_until
-
-OPEN_BUG = "G25"
 
 
 def limit_disks(cluster, bytes_per_second):

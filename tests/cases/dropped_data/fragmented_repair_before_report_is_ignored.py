@@ -11,7 +11,6 @@ from file_agent import FileAgent
 from scenarios.dropped_overwrites import can_replace_frame
 from tcp_proxy import BLACK_HOLE, FORWARD, HOLD
 
-OPEN_BUG = "N385"
 PIECE_SIZE = MIB // (64 if IS_CONTROL else 512)
 
 

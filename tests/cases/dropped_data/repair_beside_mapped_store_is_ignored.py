@@ -11,8 +11,6 @@ from file_agent import FileAgent
 from scenarios.dropped_overwrites import can_replace_frame, drop_part
 from scenarios.later_writes import PART_SIZE
 
-OPEN_BUG = "N385"
-
 
 def run_case() -> None:
     with start_cluster(mounts=1, size="256M") as cluster:

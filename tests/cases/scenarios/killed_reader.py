@@ -7,11 +7,12 @@ import subprocess
 EXIT_TIMEOUT_SECONDS = 30
 
 
-def ignores_sigkill(process: subprocess.Popen[str]) -> bool:
+def ignores_sigkill(process: subprocess.Popen[str],
+                    timeout_seconds: float = EXIT_TIMEOUT_SECONDS) -> bool:
     assert process.poll() is None
     process.kill()
     try:
-        process.wait(EXIT_TIMEOUT_SECONDS)
+        process.wait(timeout_seconds)
     except subprocess.TimeoutExpired:
         return True
     return False

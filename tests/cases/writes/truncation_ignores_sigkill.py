@@ -11,7 +11,6 @@ from pathlib import Path
 
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
-OPEN_BUG = "N35"
 EXIT_TIMEOUT_SECONDS = 4
 
 

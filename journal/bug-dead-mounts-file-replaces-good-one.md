@@ -1,0 +1,33 @@
+# J8: the incomplete file of a dead mount replaces a good one
+
+Found by a review of the documents, by a model, as the limit of [an earlier fix](bug-fsync-hides-dropped-data.md).
+
+**Symptom.** A mount died with an accepted write. `mv tmp frame` on another mount succeeded, before and after the fence.
+
+**Cause.** Only the affected mount's report marked a file.
+
+**Fix.** The store assumes a loss until it learns otherwise.
+
+- When it takes a write lease away, it records the epoch. While one is recorded, the file replaces no other one. Other renames and links work, so the file can be moved aside.
+- A mount reports each failed lease, now also one without data, and that removes the epoch. A report that precedes the release of its fenced generation releases the lease itself.
+- A truncation, an append or a rewrite of the whole file removes all epochs.
+- Before the fence, such a rename asks the holder to commit and release the lease. After 1 s, a renewal of the holder suffices, so a slow array delays it no further. Otherwise the mount repeats the rename.
+
+| Alternative, compared by reasoning | Why not |
+|---|---|
+| Any write clears the mark | Another node's tile would hide the dropped one, as in N375 |
+| Every `fsync` releases the lease, so that a synced file is never marked | One more round trip per transaction of a database |
+| The rename waits like a writer, and revokes the lease | It would drop the data of a live mount on a slow array |
+
+**Tests.** `dropped_data/file_of_dead_mount_replaces_frame` fails without the fix. `intact_open_file_cannot_replace_frame` has the renames that must succeed. The model of `random_test.cc` and `data_loss_test.cc` cover the rules.
+
+**Cost.** The store cannot tell an idle lease from a loss. After a crash, a file that had been written since its handle's first `fsync` needs `truncate -s +0` before it replaces another one, even if it is complete.
+So does a file whose lease was being acquired at a fence. A rename of a file that another mount is writing waits for that mount: up to about 1.5 s while it runs, and otherwise until it returns or is fenced, which the mass-expiry delay can postpone by 60 s.
+The directory stays locked on the renaming mount meanwhile. The leader looks up one or two more entries per rename. Rules 8, and new fields in `DataLossRecord`.
+
+## Open
+
+`mapped_file_of_dead_mount_replaces_frame` shows the first.
+
+- Stores to a mapping take only the exclusive page lease. Marking its holder's files was rejected on paper: a read or an `fchmod` through an `O_RDWR` descriptor takes that lease too, and it ends only after `close` has returned. So a crash would mark closed files.
+- A rewrite of all committed bytes clears the mark, although a dropped tail can be missing. To the store, that is the same as a job that renders the file again.

@@ -1,0 +1,14 @@
+# A write gives EIO while several block servers are paused
+
+Found by an independent test of the core, by a model.
+
+**Symptom.** With 5 of 12 servers paused, the `close` of a small file gave EIO after 60 s. Two, three and four cost 9, 21 and 45 s.
+
+**Cause.** A mount found one silent server per attempt, and each attempt doubled the timeout. The store prefers servers without recent grants, so it offered the silent ones.
+
+**Fix.** If a write times out while another LUN is suspended, the mount probes all other servers at once before it tries again. That case now takes 12.1 s.
+Probing after the first timeout would save 6 s. It was rejected on paper: one timeout is common in an overload, where a late probe would suspend healthy servers.
+
+**Test.** `writes/paused_servers_double_write_timeout`.
+
+**Cost.** One probe per server, and up to 3 s more before that attempt.

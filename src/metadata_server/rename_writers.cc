@@ -1,0 +1,63 @@
+#include "metadata_server/rename_writers.h"
+
+#include "base/counter.h"
+#include "metadata/directories.h"
+#include "metadata_server/leader_term.h"
+#include "metadata_server/lease_releases.h"
+
+namespace arenafs::metadata_server {
+namespace {
+
+constexpr Duration kRenewalPollInterval = 50ms;
+
+}  // namespace
+
+std::vector<InodeId> list_leased_replacements(const LeaderTerm& term,
+                                              const proto::Mutation& request) {
+  const proto::Rename& rename = request.rename();
+  if (!request.has_rename() || rename.no_replace()) return {};
+  const auto state = term.state.get_state();
+  const auto find_inode = [&](uint64_t parent_id, const std::string& name) {
+    const auto slot = metadata::find_entry(*state, InodeId{parent_id}, name);
+    return slot.has_error() ? InodeId{} : slot.get_value().inode_id;
+  };
+  const InodeId target_id =
+      find_inode(rename.target_parent_id(), rename.target_name());
+  if (target_id == InodeId{}) return {};
+  std::vector<InodeId> inode_ids;
+  for (const InodeId inode_id :
+       {find_inode(rename.source_parent_id(), rename.source_name()),
+        rename.exchange() ? target_id : InodeId{}}) {
+    const auto* lease = state->write_leases.find_row(inode_id);
+    if (lease != nullptr &&
+        lease->generation != Generation{request.generation()}) {
+      inode_ids.push_back(inode_id);
+    }
+  }
+  return inode_ids;
+}
+
+Task<void> wait_for_rename_writers(LeaderTerm& term, proto::Mutation& request,
+                                   TimePoint deadline) {
+  const std::vector<InodeId> inode_ids =
+      list_leased_replacements(term, request);
+  if (inode_ids.empty()) co_return;
+  COUNT_EVENT("metadata_server.rename_delayed");
+  const TimePoint start_time = term.runtime.get_time();
+  const auto has_silent_writer = [&](InodeId inode_id) {
+    const auto lease = term.state.find_write_lease(inode_id);
+    return lease &&
+           term.fences.get_renewal_time(lease->generation) < start_time;
+  };
+  co_await request_lease_releases(term, inode_ids);
+  while (term.is_active() &&
+         std::ranges::any_of(inode_ids, has_silent_writer)) {
+    if (term.runtime.get_time() >= deadline) {
+      request.set_has_silent_writer(true);
+      break;
+    }
+    co_await term.runtime.sleep_for(kRenewalPollInterval);
+  }
+}
+
+}  // namespace arenafs::metadata_server
