@@ -12,3 +12,8 @@ Probing after the first timeout would save 6 s. It was rejected on paper: one ti
 **Test.** `writes/paused_servers_double_write_timeout`.
 
 **Cost.** One probe per server, and up to 3 s more before that attempt.
+
+## `lun remove`
+
+The same test found that `lun remove` moved nothing beside a paused server. A pass ended at its first timeout, after 30 s, and the next one joined as a new member, which had forgotten that server.
+A move now repeats its upload elsewhere, after 3 s at first. The case is `luns/lun_remove_repeats_paused_target`.

@@ -14,7 +14,8 @@ namespace {
 
 constexpr size_t kConcurrentMoveCount = 16;
 constexpr uint64_t kTransferSize = kMiB;
-constexpr Duration kWriteTimeout = 30s;
+// Triples after each timeout, which also excludes its server.
+constexpr Duration kInitialWriteTimeout = 3s;
 constexpr Duration kMinTimeout = 1s;
 // The network can corrupt a reply too.
 constexpr int kMaxReadAttemptCount = 4;
@@ -109,25 +110,15 @@ class ExtentMover {
 
   Task<Result<void>> move_extent(const proto::Extent& source) {
     CO_ASSIGN_OR_RETURN(ExtentData data, co_await read_extent(source));
-    const Operation operation = begin_operation();
     const uint64_t footprint = get_footprint(source.data_length());
-    CO_ASSIGN_OR_RETURN(std::optional<Allocator::Reservation> reservation,
-                        co_await reserve_range(operation, footprint));
-    if (!reservation) {
+    // It keeps the grant open until the move is settled.
+    CO_ASSIGN_OR_RETURN(
+        const std::shared_ptr<ExtentUpload> upload,
+        co_await upload_extent(std::move(data.parts), footprint));
+    if (!upload) {
       ++summary_.unplaced_count;
       co_return {};
     }
-    // It keeps the grant open until the move is settled.
-    const auto settled = std::make_shared<Condition>(components_.runtime);
-    const auto upload = std::make_shared<ExtentUpload>(
-        components_.runtime, components_.array, operation,
-        std::move(*reservation), WriteAttempt{kWriteTimeout}, settled);
-    for (BufferList& part : data.parts) {
-      const bool is_last = &part == &data.parts.back();
-      co_await upload->append(std::move(part), is_last);
-    }
-    while (!upload->get_outcome()) co_await settled->wait();
-    if (upload->get_outcome()->has_error()) co_return *upload->get_outcome();
     CO_ASSIGN_OR_RETURN(const ExtentData copy,
                         co_await read_extent(upload->get_extent()));
     if (!copy.damages.empty()) {
@@ -152,6 +143,31 @@ class ExtentMover {
     }
     summary_.moved_bytes += footprint;
     co_return {};
+  }
+
+  // Returns null if the grants have only shorter ranges.
+  Task<Result<std::shared_ptr<ExtentUpload>>> upload_extent(
+      std::vector<BufferList> parts, uint64_t footprint) {
+    const Operation operation = begin_operation();
+    for (WriteAttempt attempt{kInitialWriteTimeout};; ++attempt.failure_count) {
+      CO_ASSIGN_OR_RETURN(std::optional<Allocator::Reservation> reservation,
+                          co_await reserve_range(operation, footprint));
+      if (!reservation) co_return std::shared_ptr<ExtentUpload>();
+      const auto settled = std::make_shared<Condition>(components_.runtime);
+      const auto upload = std::make_shared<ExtentUpload>(
+          components_.runtime, components_.array, operation,
+          std::move(*reservation), attempt, settled);
+      for (const BufferList& part : parts)
+        co_await upload->append(part, /*is_last=*/&part == &parts.back());
+      while (!upload->get_outcome()) co_await settled->wait();
+      const Result<void>& outcome = *upload->get_outcome();
+      if (!outcome.has_error()) co_return upload;
+      if (!is_transport_error(outcome.get_error()))
+        co_return outcome.get_error();
+      if (outcome.has_error(ErrorCode::kTimeout)) attempt.timeout *= 3;
+      CO_RETURN_IF_ERROR(
+          co_await components_.membership.wait_before_retry(operation));
+    }
   }
 
   // Fails only for an error that is not damage.

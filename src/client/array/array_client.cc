@@ -63,6 +63,7 @@ Task<Result<Buffer>> ArrayClient::read_blocks(Operation operation,
   request.set_has_priority(has_priority_);
   proto::BlockRequest envelope;
   *envelope.mutable_read() = std::move(request);
+  operation.extend_deadline(get_queued_read_deadline(lun_id));
   while (true) {
     Result<Reply<proto::BlockResponse>> reply =
         co_await send_read(operation, lun_id, envelope);
@@ -77,8 +78,18 @@ Task<Result<Buffer>> ArrayClient::read_blocks(Operation operation,
     if (!is_transport_error(reply.get_error())) co_return reply.get_error();
     COUNT_EVENT("client.read_retried");
     envelope.mutable_read()->set_is_repetition(true);
+    operation.extend_deadline(get_queued_read_deadline(lun_id));
     CO_RETURN_IF_ERROR(co_await membership_.wait_before_retry(operation));
   }
+}
+
+TimePoint ArrayClient::get_queued_read_deadline(LunId lun_id) const {
+  if (queued_read_deadlines_.empty()) return TimePoint::min();
+  const auto lun = luns_.find(lun_id);
+  if (lun == luns_.end()) return TimePoint::min();
+  const auto deadline = queued_read_deadlines_.find(lun->second.server_name());
+  return deadline == queued_read_deadlines_.end() ? TimePoint::min()
+                                                  : deadline->second;
 }
 
 Task<PathSelector::Response> ArrayClient::send_read(
@@ -95,7 +106,8 @@ Task<PathSelector::Response> ArrayClient::send_read(
     }
   }
   PathSelector::Sender send = [this, operation, lun_id,
-                               request](const proto::LunPath& path) {
+                               request](const proto::LunPath& path) mutable {
+    operation.extend_deadline(get_queued_read_deadline(lun_id));
     return call(operation, lun_id, request,
                 membership_.get_wait_deadline(operation), {}, {}, &path);
   };
@@ -210,13 +222,18 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
   if (request.has_read() || request.has_write() || request.has_flush()) {
     tracking.emplace(monitor.track_request());
     extension = [&] {
+      const TimePoint queue_deadline = request.has_read()
+                                           ? get_queued_read_deadline(lun_id)
+                                           : TimePoint::min();
+      operation.extend_deadline(queue_deadline);
       return std::min(
           operation.deadline,
           request.has_read()
-              ? std::min(start_time + max_backlog_wait_,
-                         std::max(monitor.get_progress_time(),
-                                  connection.channel->get_receive_time()) +
-                             kBacklogTimeout)
+              ? std::min(
+                    std::max(start_time + max_backlog_wait_, queue_deadline),
+                    std::max(monitor.get_progress_time(),
+                             connection.channel->get_receive_time()) +
+                        kBacklogTimeout)
               : extend_write(lun_id,
                              request.has_write() ? &connection : nullptr,
                              start_time, attempt));
@@ -247,6 +264,11 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
     if (!is_for_standby) {
       latencies_.record_request(lun_id, request.has_write(), transfer_size,
                                 runtime_.get_time() - start_time);
+    }
+    if (request.has_read() &&
+        connection.last_reply_time - start_time >= max_backlog_wait_ / 3) {
+      queued_read_deadlines_[lun->server_name()] =
+          connection.last_reply_time + max_backlog_wait_ / 3 * 2;
     }
     if (request.has_read() && transfer_size < kBulkTransferSize) {
       read_delays_.record_read(connection.last_reply_time - start_time,

@@ -89,6 +89,9 @@ class ArrayClient {
   // Whether the LUN is suspended, or much slower than another.
   bool is_avoided(LunId lun_id) const;
   std::vector<LunId> list_avoided_luns() const;
+  // Returns the deadline to which a wait for a read of the LUN is extended. It
+  // advances while its server answers reads that have long been queued.
+  TimePoint get_queued_read_deadline(LunId lun_id) const;
   // Call it when only the avoided LUNs can have space.
   void accept_slow_luns();
   // Returns when a write of an uploader that is not failing was last
@@ -192,6 +195,8 @@ class ArrayClient {
   ConnectionPool connections_;
   ConnectionPool write_connections_;
   TimePoint upload_progress_time_ = TimePoint::min();
+  // By the name of the owner.
+  std::map<std::string, TimePoint> queued_read_deadlines_;
   // By name: until when a server counts as slow.
   std::map<std::string, TimePoint> slow_server_expiries_;
   std::map<LunId, ProgressMonitor> monitors_;

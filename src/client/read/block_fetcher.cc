@@ -31,8 +31,7 @@ Task<Result<Buffer>> BlockFetcher::fetch_blocks(Operation operation,
   if (shared) {
     COUNT_EVENT("client.read_merged");
     while (!shared->is_complete) {
-      CO_RETURN_IF_ERROR(
-          co_await membership_.wait_for_change(shared->completed, operation));
+      CO_RETURN_IF_ERROR(co_await wait_for_fetch(operation, extent, *shared));
     }
     if (!shared->data.empty())
       co_return shared->data.get_slice(start - shared->start, end - start);
@@ -61,6 +60,14 @@ Task<Result<Buffer>> BlockFetcher::fetch_blocks(Operation operation,
   fetch->is_complete = true;
   fetch->completed.notify_all();
   co_return std::move(data);
+}
+
+Task<Result<void>> BlockFetcher::wait_for_fetch(Operation& operation,
+                                                const proto::Extent& extent,
+                                                Fetch& fetch) {
+  co_await fetch.completed.wait(membership_.get_wait_deadline(operation));
+  extend_deadline(operation, extent);
+  co_return membership_.check_operation(operation);
 }
 
 BlockFetcher::FetchPointer BlockFetcher::find_fetch(const ExtentKey& key,
@@ -124,8 +131,8 @@ Task<Result<Buffer>> BlockFetcher::request_blocks(Operation operation,
   } else if (!fetch.table) {
     COUNT_EVENT("client.table_read_merged");
     while (!table_source->table && !table_source->is_complete) {
-      CO_RETURN_IF_ERROR(co_await membership_.wait_for_change(
-          table_source->completed, operation));
+      CO_RETURN_IF_ERROR(
+          co_await wait_for_fetch(operation, extent, *table_source));
     }
     fetch.table = table_source->table;
     if (!fetch.table) {

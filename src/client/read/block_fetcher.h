@@ -36,6 +36,13 @@ class BlockFetcher {
     return find_fetch(get_extent_key(extent), start, end) != nullptr;
   }
 
+  // Call it before each check of an `operation` that waits for `extent`.
+  void extend_deadline(Operation& operation,
+                       const proto::Extent& extent) const {
+    operation.extend_deadline(
+        array_.get_queued_read_deadline(get_lun_id(extent.address())));
+  }
+
   const LatencyEstimator& get_estimator() const { return estimator_; }
 
  private:
@@ -48,6 +55,9 @@ class BlockFetcher {
   // Returns a request in progress that `fetch` may take the table from.
   FetchPointer find_table_source(const ExtentKey& key,
                                  const Fetch& fetch) const;
+  // Waits once for `fetch`, of another caller.
+  Task<Result<void>> wait_for_fetch(Operation& operation,
+                                    const proto::Extent& extent, Fetch& fetch);
   // Sends one request for the range of `fetch`. It includes the table unless
   // that is cached or `table_source` is set.
   Task<Result<Buffer>> request_blocks(Operation operation,

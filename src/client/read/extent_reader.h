@@ -58,6 +58,11 @@ class ExtentReader {
     return blocks_.contains({get_extent_key(extent), start});
   }
 
+  // See BlockFetcher::extend_deadline().
+  void extend_deadline(Operation& operation,
+                       const proto::Extent& extent) const {
+    fetcher_.extend_deadline(operation, extent);
+  }
   const LatencyEstimator& get_estimator() const {
     return fetcher_.get_estimator();
   }

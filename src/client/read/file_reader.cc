@@ -177,7 +177,7 @@ void FileReader::prefetch_mapping(Operation operation,
 }
 
 Task<Result<std::shared_ptr<ReadWindow::Piece>>> FileReader::read_pieces(
-    Operation operation, const SharedQueryResult& mapping, uint64_t start,
+    Operation& operation, const SharedQueryResult& mapping, uint64_t start,
     uint64_t end, BufferList& buffers,
     const std::function<bool()>& is_interrupted) {
   const ReadWindow::PieceList pieces =
@@ -203,6 +203,7 @@ Task<Result<std::shared_ptr<ReadWindow::Piece>>> FileReader::read_pieces(
             deadline, now + kMinReadaheadInterval + (now - start_time) / 4);
       }
       const bool is_notified = co_await piece->completed.wait(deadline);
+      context_.extents.extend_deadline(operation, piece->slice.extent());
       CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
       if (is_notified) continue;
       if (is_interrupted &&

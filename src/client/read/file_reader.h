@@ -60,7 +60,7 @@ class FileReader {
                                               bool bypass_cache);
   // Appends [start, end) to `buffers`, or returns the piece that failed.
   Task<Result<std::shared_ptr<ReadWindow::Piece>>> read_pieces(
-      Operation operation, const SharedQueryResult& mapping, uint64_t start,
+      Operation& operation, const SharedQueryResult& mapping, uint64_t start,
       uint64_t end, BufferList& buffers,
       const std::function<bool()>& is_interrupted);
   // Once readahead has reached the end of `mapping`, starts to fetch a page for
