@@ -147,6 +147,16 @@ RangeSet list_missing_ranges(const proto::DataLossRecord& record,
   return ranges;
 }
 
+void add_unreported_lease(proto::DataLossRecord& record, LeaseEpoch epoch) {
+  auto& epochs = *record.mutable_unreported_lease_epochs();
+  if (epochs.size() < kMaxUnreportedLeaseCount) {
+    epochs.Add(to_integer(epoch));
+  } else {
+    // No report has this epoch, so only a repair removes it.
+    epochs[0] = kMaxUint64;
+  }
+}
+
 bool has_unreported_lease(const State& state, InodeId inode_id) {
   return state.data_losses.find_row(inode_id) != nullptr &&
          !load_record(state, inode_id).unreported_lease_epochs().empty();
@@ -181,7 +191,8 @@ void record_copy(Context& context, const proto::CopyRange& copy,
                });
 }
 
-void track_later_writes(Context& context, InodeId inode_id) {
+void track_later_writes(Context& context, InodeId inode_id,
+                        LeaseEpoch unreported_epoch) {
   const InodeRow* inode = context.state.inodes.find_row(inode_id);
   if (context.rules_version < 7 || inode == nullptr || !S_ISREG(inode->mode))
     return;
@@ -191,23 +202,15 @@ void track_later_writes(Context& context, InodeId inode_id) {
   record.clear_unwritten_offsets();
   record.add_unwritten_offsets(0);
   record.add_unwritten_offsets(kMaxFileSize);
+  if (context.rules_version >= 8 && unreported_epoch != LeaseEpoch{})
+    add_unreported_lease(record, unreported_epoch);
   store_record(context, inode_id, record);
 }
 
 void revoke_write_lease(Context& context, InodeId inode_id) {
   const LeaseEpoch epoch = context.state.write_leases.get_row(inode_id).epoch;
   release_write_lease(context, inode_id);
-  track_later_writes(context, inode_id);
-  if (context.rules_version < 8) return;
-  proto::DataLossRecord record = load_record(context.state, inode_id);
-  auto& epochs = *record.mutable_unreported_lease_epochs();
-  if (epochs.size() < kMaxUnreportedLeaseCount) {
-    epochs.Add(to_integer(epoch));
-  } else {
-    // No report has this epoch, so only a repair removes it.
-    epochs[0] = kMaxUint64;
-  }
-  store_record(context, inode_id, record);
+  track_later_writes(context, inode_id, epoch);
 }
 
 void record_lease_report(Context& context, InodeId inode_id, LeaseEpoch epoch) {

@@ -23,8 +23,10 @@ void record_commit(Context& context, const proto::Commit& commit,
 void record_copy(Context& context, const proto::CopyRange& copy,
                  uint64_t copied_length, InodeRow& inode);
 
-// Follows the end of an exclusive page lease whose holder may have dirty pages.
-void track_later_writes(Context& context, InodeId inode_id);
+// Follows the end of an exclusive page lease, or of the write lease
+// `unreported_epoch`, whose holder may have uncommitted data.
+void track_later_writes(Context& context, InodeId inode_id,
+                        LeaseEpoch unreported_epoch = {});
 // Ends the file's write lease, whose holder may have uncommitted data.
 void revoke_write_lease(Context& context, InodeId inode_id);
 // The sender has ended its write lease `epoch`, and reports what it has

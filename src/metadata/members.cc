@@ -183,7 +183,8 @@ void release_member(Context& context, Generation generation) {
     return range.begin()->second;
   };
   while (const auto inode_id = find_next(state.indexes.leased_inodes)) {
-    budget.charge_rows(kRowsPerRelease);
+    // A revocation also reads the lease's epoch.
+    budget.charge_rows(kRowsPerRelease + 1);
     if (can_report_loss) {
       revoke_write_lease(context, *inode_id);
     } else {
