@@ -102,6 +102,14 @@ std::optional<std::string> find_submount(const MountLocation& mount) {
   return std::nullopt;
 }
 
+std::optional<std::string> find_submount(dev_t device) {
+  for (const MountRow& row : list_mounts()) {
+    if (row.location.device == device && row.is_root)
+      return find_submount(row.location);
+  }
+  return std::nullopt;
+}
+
 std::optional<ParentMount> find_parent_mount(const MountLocation& mount) {
   const std::vector<MountRow> mounts = list_mounts();
   const auto row =

@@ -15,6 +15,9 @@ std::optional<MountLocation> find_mount(dev_t device,
 
 // Returns the path of a mount on a file or directory inside `mount`.
 std::optional<std::string> find_submount(const MountLocation& mount);
+// The same for the oldest mount of `device`. Unlike find_mount(), it looks up
+// no path, which could fail an unmount.
+std::optional<std::string> find_submount(dev_t device);
 
 struct ParentMount {
   std::string path;

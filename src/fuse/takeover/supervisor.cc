@@ -153,9 +153,7 @@ class Supervisor {
     const auto now = std::chrono::steady_clock::now();
     if (!device_ || now < sample_time_ + 1s) return;
     sample_time_ = now;
-    const std::optional<MountLocation> mount = find_mount(*device_, "");
-    submount_samples_ = {submount_samples_.second,
-                         mount ? find_submount(*mount) : std::nullopt};
+    submount_samples_ = {submount_samples_.second, find_submount(*device_)};
   }
 
   const sigset_t signals_ = prepare_supervision();
