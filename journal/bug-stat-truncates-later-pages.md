@@ -13,3 +13,12 @@ After `operation_timeout` it gives EIO.
 **Cost.** No request. Only an open after another mount's resize and another thread's `stat` waits: for one sample of `/proc`, or for a clock tick if that thread is running.
 
 **Test.** `test_open_waits_only_for_other_threads_that_resize` counts the waits. No test can stop a thread in that step.
+
+FUSE requests per operation, with this fix and those of the library, in two alternating runs of 4 s on two mounts at a load average near 88. No open waited in them.
+
+| | Before | After |
+|---|---|---|
+| `job-start` | 1,786, 1,791 | 1,801, 1,806 |
+| The same with the library | 208, 211 | 208, 213 |
+| `farm`, about 60 frames of random sizes | 852, 807 | 859, 946 |
+| The same with the library | 265, 268 | 261, 262 |
