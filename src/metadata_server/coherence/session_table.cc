@@ -239,6 +239,26 @@ bool SessionTable::has_spare_capacity(Generation generation) const {
   return is_below_half(leased_keys_) && is_below_half(speculative_inodes_);
 }
 
+void SessionTable::begin_unlisted_creates(Generation generation) {
+  sessions_.at(generation).has_unlisted_creates = true;
+  unlisted_creators_.insert(generation);
+}
+
+void SessionTable::end_unlisted_creates(Generation generation) {
+  if (unlisted_creators_.erase(generation) > 0) {
+    sessions_.at(generation).has_unlisted_creates = false;
+  }
+}
+
+bool SessionTable::is_revealed(Generation generation, InodeId inode_id) const {
+  if (revealed_inodes_.has_holder(inode_id, generation) ||
+      speculative_inodes_.has_holder(inode_id, generation)) {
+    return true;
+  }
+  const Session* session = find_session(generation);
+  return session != nullptr && session->has_unlisted_creates;
+}
+
 HolderList SessionTable::list_inode_holders(InodeId inode_id) const {
   HolderList holders;
   for (const Generation generation :

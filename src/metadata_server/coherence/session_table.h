@@ -124,17 +124,9 @@ class SessionTable {
   bool has_spare_capacity(Generation generation) const;
   // Every inode counts as revealed to the member between these calls, unless
   // its session ends. See StartSession.has_unlisted_creates.
-  void begin_unlisted_creates(Generation generation) {
-    unlisted_creators_.insert(generation);
-  }
-  void end_unlisted_creates(Generation generation) {
-    unlisted_creators_.erase(generation);
-  }
-  bool is_revealed(Generation generation, InodeId inode_id) const {
-    return revealed_inodes_.has_holder(inode_id, generation) ||
-           speculative_inodes_.has_holder(inode_id, generation) ||
-           unlisted_creators_.contains(generation);
-  }
+  void begin_unlisted_creates(Generation generation);
+  void end_unlisted_creates(Generation generation);
+  bool is_revealed(Generation generation, InodeId inode_id) const;
   // Returns the members with an active session whose kernel can have the inode.
   HolderList list_inode_holders(InodeId inode_id) const;
   bool has_cache_lease(Generation generation) const {
@@ -162,6 +154,8 @@ class SessionTable {
     std::atomic<uint64_t> active_id = 0;
     uint64_t session_id = 0;
     std::atomic<size_t> open_inode_count = 0;
+    // Whether it is in `unlisted_creators_`, which other threads must not read.
+    std::atomic<bool> has_unlisted_creates = false;
     // The resource of which it has too much, or null.
     std::atomic<const char*> overflow = nullptr;
     // Orders release_keys() with itself and with the end of the session, and
