@@ -17,10 +17,19 @@ The first attempt still fenced the mount at 2.2 s: the long poll shares the rene
 
 **Cost.** A dead connection to a live leader is replaced after 3 s instead of 2 s.
 
-## N292: a leader change at a round trip of 2.2 s (open)
+## N292: a leader change at a round trip of 2.2 s
 
 Found by an independent test of that fix, by a model (`leases/leader_change_on_slow_link_fences_mount`). From the code, the mount needs the
 short probe's timeout, a handshake and a reply for the slow probe, and another handshake before its renewal. That exceeds the lease of 6 s.
 
 **Failed attempt.** A prototype gave each member two leases for its first renewal with a leader. The mount was still fenced (one run),
-and a dead mount would block the others twice as long. Another attempt would need standing connections to the followers.
+and a dead mount would block the others twice as long.
+
+**Fix.** On such a link every renewal is overdue, so the slow probes to the followers already run. Each answer now also opens the renewals' connection to that
+follower, and a cancellation or a new leader closes only the connections of the last leader. That alone still fenced the mount, 12 s after the election: the
+search had used 4 of the renewal's 6 s, so the renewal arrived, timed out before its reply, and closed the connection. A search now postpones that timeout.
+
+**Tests.** That case, and `LeaderChannelTest.RenewalOnSlowLinkReachesSuccessorWithinOneLease`, which has 24 leader changes at a round trip of 2.8 s.
+
+**Cost.** One more connection to each follower whose probes take over 1 s. A link that becomes slow at the moment of the leader change has no such connection yet.
+From half a lease on, no round trip sustains a lease, with or without a leader change.

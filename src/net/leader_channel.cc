@@ -115,7 +115,10 @@ class LeaderChannel::Implementation
       const proto::MetadataRequest& request, TimePoint deadline, size_t lane) {
     const uint64_t cancellation_count = self->cancellation_counts_[lane];
     if (self->leader_ == nullptr) {
+      const TimePoint wait_time = self->get_time();
       CO_RETURN_IF_ERROR(co_await self->wait_for_leader(deadline, lane));
+      if (static_cast<Lane>(lane) == Lane::kLeases && deadline != kNoDeadline)
+        deadline += self->get_time() - wait_time;
     }
     const uint64_t leader_epoch = self->leader_epoch_;
     const TimePoint start_time = self->runtime_.get_time();
@@ -161,7 +164,7 @@ class LeaderChannel::Implementation
 
   void cancel_calls(size_t lane) {
     ++cancellation_counts_[lane];
-    for (Replica& replica : replicas_) replica.lanes[lane].disconnect();
+    if (last_leader_ != nullptr) last_leader_->lanes[lane].disconnect();
     search_progressed_.notify_all();
   }
 
@@ -328,8 +331,9 @@ class LeaderChannel::Implementation
     probe.is_pending = false;
     if (&probe == &replica.probe) {
       replica.is_slow = reply.has_error(ErrorCode::kTimeout);
-    } else if (reply.has_error()) {
-      co_return;
+    } else {
+      self->update_standby_connection(replica, !reply.has_error());
+      if (reply.has_error()) co_return;
     }
     if (!reply.has_error()) {
       if (self->is_renewal_unanswered_) ++replica.overtaking_reply_count;
@@ -341,6 +345,18 @@ class LeaderChannel::Implementation
         self->is_refused_by_majority()) {
       ++self->refusal_count_;
       self->search_progressed_.notify_all();
+    }
+  }
+
+  // On a slow link, a handshake after the election would delay the first
+  // renewal beyond the lease. Call it after each slow probe.
+  void update_standby_connection(Replica& replica, bool has_answered) {
+    if (&replica == leader_ || is_stopped_) return;
+    Channel& channel = replica.lanes[to_integer(Lane::kLeases)];
+    if (has_answered) {
+      channel.connect();
+    } else {
+      channel.disconnect();
     }
   }
 
@@ -381,9 +397,9 @@ class LeaderChannel::Implementation
     set_leader(&replica);
     is_relayed_ = is_relay;
     reset_overtaking_replies();
-    for (Replica& other : replicas_) {
-      if (&other != &replica) other.disconnect_lanes();
-    }
+    Replica* const predecessor = std::exchange(last_leader_, &replica);
+    if (predecessor != nullptr && predecessor != &replica)
+      predecessor->disconnect_lanes();
     search_progressed_.notify_all();
   }
 
@@ -406,6 +422,8 @@ class LeaderChannel::Implementation
   uint64_t group_version_ = 0;
   // Null during a search.
   Replica* leader_ = nullptr;
+  // The last `leader_` that was not null. Only its lanes can have calls.
+  Replica* last_leader_ = nullptr;
   // Whether `leader_` is a follower that passes the requests on.
   bool is_relayed_ = false;
   uint64_t leader_term_ = 0;

@@ -28,6 +28,9 @@ class LeaderChannel {
   // Waits until a leader is known, then makes one attempt. kUnavailable,
   // kNotLeader and kTimeout mean that the outcome is unknown. The caller may
   // retry at once: the channel paces its search for the leader.
+  //
+  // On kLeases, a successful search postpones `deadline` by its duration. A
+  // timeout closes the connection, so it must leave a slow link time to reply.
   Task<Result<proto::MetadataResponse>> call_once(
       const proto::MetadataRequest& request, TimePoint deadline,
       Lane lane = Lane::kRequests);

@@ -13,6 +13,7 @@ using Lane = LeaderChannel::Lane;
 using Response = Result<proto::MetadataResponse>;
 
 constexpr Key kClusterKey{1, 2, 3};
+constexpr Duration kLease = 6s;
 
 struct FakeReplica {
   // Every reply carries `status`.
@@ -24,6 +25,7 @@ struct FakeReplica {
     } else if (!status.is_leader()) {
       co_return make_error(ErrorCode::kNotLeader, "not the leader");
     }
+    if (request.has_renew()) ++renewal_count;
     if (request.has_query()) {
       ++refusal_count;
       co_return make_error(ErrorCode::kUnavailable, "too many requests");
@@ -38,6 +40,7 @@ struct FakeReplica {
   proto::ReplicaStatus status;
   uint64_t probe_count = 0;
   uint64_t refusal_count = 0;
+  uint64_t renewal_count = 0;
 };
 
 class LeaderChannelTest : public testing::Test {
@@ -80,6 +83,18 @@ class LeaderChannelTest : public testing::Test {
         .get_value()
         .replica_status()
         .name();
+  }
+
+  // Treats a timeout as Membership::renew() does.
+  Task<void> run_renewal_loop() {
+    Duration timeout = kLease;
+    while (true) {
+      const Response response = co_await channel_->call_once(
+          renew_, member_.get_time() + timeout, Lane::kLeases);
+      if (response.has_error(ErrorCode::kTimeout))
+        channel_->cancel_calls(Lane::kLeases);
+      timeout = response.has_error() ? kLease : kLease / 2;
+    }
   }
 
   std::array<FakeReplica, 3> replicas_;
@@ -150,6 +165,33 @@ TEST_F(LeaderChannelTest, LeavesAPausedLeaderWithAllLanes) {
       [&] { return renewal->has_value() && poll->has_value(); }, 300ms));
   EXPECT_EQ((*renewal)->get_value().replica_status().name(), "meta2");
   EXPECT_TRUE((*poll)->has_error(ErrorCode::kUnavailable));
+}
+
+TEST_F(LeaderChannelTest, RenewalOnSlowLinkReachesSuccessorWithinOneLease) {
+  elect_replica(0, /*term=*/1);
+  simulation_.get_network().set_extra_latency("member", 1400ms);
+  member_.spawn(run_renewal_loop());
+  for (uint64_t term = 1; term <= 24; ++term) {
+    // Each failure has another offset to the probes and renewals.
+    simulation_.advance_clock(30s + term * 230ms);
+    FakeReplica& leader = replicas_[(term - 1) % 3];
+    FakeReplica& successor = replicas_[term % 3];
+    if (term % 2 == 0) {
+      simulation_.get_network().reset_connections(leader.status.name());
+    }
+    leader.process->pause();
+    simulation_.advance_clock(500ms);
+    elect_replica(term % 3, term + 1);
+    successor.renewal_count = 0;
+    EXPECT_TRUE(simulation_.wait_until(
+        [&] { return successor.renewal_count > 0; }, kLease))
+        << "term=" << term;
+    EXPECT_TRUE(simulation_.wait_until(
+        [&] { return successor.renewal_count > 1; }, kLease))
+        << "term=" << term;
+    leader.status.set_is_leader(false);
+    leader.process->resume();
+  }
 }
 
 TEST_F(LeaderChannelTest, IdleLongPollsCauseNoProbes) {

@@ -8,8 +8,6 @@ import time
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import FORWARD, Policy
 
-OPEN_BUG = "N292"
-
 
 def run_case() -> None:
     with start_cluster(mounts=2, size="256M") as cluster:
