@@ -32,6 +32,7 @@ that entry, so the lookup needs no lock. If another mount has changed the name, 
 **A second link that another mount adds during the removal of the first.** The daemon takes the removal of a closed file with one link for final, without a query.
 A LOOKUP of the new name that overlapped the end of that `unlink` was then decremented or discarded. Such removals are now recorded, and a LOOKUP that still finds
 the file refreshes the count before its reply (`verify_removal`). The test is `names/link_beside_last_unlink_gives_enoent`, which failed 4 of 4 runs on 0.3.0.
+Its LOOKUP is answered before the `unlink`, so it passes without `verify_removal`. `names/lookup_across_last_unlink_gives_enoent` holds the LOOKUP until the `unlink` has returned, and fails without it.
 The cost is a third table of 1 MiB.
 
 **A caller outside the daemon's PID namespace** was assumed to run within 250 ms of the reply. After that time the daemon now also takes the lock of the directory,
