@@ -123,7 +123,8 @@ class Replica::Implementation {
  private:
   Task<Result<void>> open_log(StoredState& state) {
     const TimePoint start_time = context.runtime.get_time();
-    CO_ASSIGN_OR_RETURN(state, co_await context.log_store.open_log());
+    CO_ASSIGN_OR_RETURN(state,
+                        co_await context.log_store.open_log(context.runtime));
     spdlog::info("read the log up to index={} in {} ms",
                  state.terms.get_last().index,
                  (context.runtime.get_time() - start_time) / 1ms);

@@ -111,7 +111,7 @@ LogStore::LogStore(Directory& directory, uint64_t segment_size)
     : directory_(directory),
       segment_size_(std::min(segment_size, kMaxSegmentSize / 2)) {}
 
-Task<Result<StoredState>> LogStore::open_log() {
+Task<Result<StoredState>> LogStore::open_log(Runtime& runtime) {
   StoredState state;
   CO_ASSIGN_OR_RETURN(const auto names, co_await directory_.list_files());
   for (const std::string& name : names) {
@@ -126,7 +126,7 @@ Task<Result<StoredState>> LogStore::open_log() {
       discarded_numbers_.push_back(number);
     } else {
       CO_ASSIGN_OR_RETURN(const bool is_intact,
-                          co_await replay_segment(number, state));
+                          co_await replay_segment(runtime, number, state));
       state.is_incomplete = is_tail_corrupt_ = !is_intact;
     }
   }
@@ -159,7 +159,23 @@ void LogStore::continue_snapshot(LogPosition snapshot_position,
   }
 }
 
-Task<Result<bool>> LogStore::replay_segment(uint64_t number,
+Result<void> LogStore::replay_records(uint64_t segment_number, ByteSpan bytes,
+                                      StoredState& state) {
+  end_offset_ = 0;
+  wire::LogRecord record;
+  while (true) {
+    const Result<uint64_t> size =
+        decode_record(get_suffix(bytes, end_offset_),
+                      directory_.get_salt(segment_number, end_offset_), record);
+    if (size.has_error(ErrorCode::kChecksumMismatch)) return {};
+    if (size.has_error()) return size.get_error();
+    if (!is_well_formed(record.batch(), record.term())) return {};
+    replay_record(record, state);
+    index_record(record.batch(), bytes.subspan(end_offset_));
+  }
+}
+
+Task<Result<bool>> LogStore::replay_segment(Runtime& runtime, uint64_t number,
                                             StoredState& state) {
   CO_ASSIGN_OR_RETURN(tail_file_,
                       co_await directory_.open_file(get_segment_name(number)));
@@ -175,18 +191,11 @@ Task<Result<bool>> LogStore::replay_segment(uint64_t number,
   CO_ASSIGN_OR_RETURN(const uint64_t readable_size,
                       co_await read_around_errors(*tail_file_, contents));
   segment_numbers_.push_back(number);
-  end_offset_ = 0;
-  wire::LogRecord record;
-  while (true) {
-    const Result<uint64_t> size =
-        decode_record(get_suffix(bytes, end_offset_),
-                      directory_.get_salt(number, end_offset_), record);
-    if (size.has_error(ErrorCode::kChecksumMismatch)) break;
-    if (size.has_error()) co_return size.get_error();
-    if (!is_well_formed(record.batch(), record.term())) break;
-    replay_record(record, state);
-    index_record(record.batch(), bytes.subspan(end_offset_));
-  }
+  // The load of the snapshot needs the lock meanwhile.
+  Result<void> result;
+  const auto replay = [&] { result = replay_records(number, bytes, state); };
+  co_await runtime.run_unlocked(bytes.size(), replay);
+  CO_RETURN_IF_ERROR(result);
   // Only readable zeros after the last record prove that no other follows.
   if (readable_size < bytes.size() &&
       (readable_size <= end_offset_ || !is_zero_sector(bytes, end_offset_))) {

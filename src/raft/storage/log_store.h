@@ -9,6 +9,7 @@
 #include "raft/storage/directory.h"
 #include "raft/storage/spare_segment.h"
 #include "raft/storage/stored_state.h"
+#include "runtime/runtime.h"
 
 namespace arenafs::raft {
 
@@ -22,8 +23,9 @@ class LogStore {
   LogStore(Directory& directory, uint64_t segment_size);
 
   // Replays the segments. After damage it returns the intact prefix and sets
-  // `is_incomplete`. Nothing is discarded before the first append.
-  Task<Result<StoredState>> open_log();
+  // `is_incomplete`. Nothing is discarded before the first append. No other
+  // call may overlap it, because it parses outside the lock of `runtime`.
+  Task<Result<StoredState>> open_log(Runtime& runtime);
   // Call it next, with that result. Changes `state` to the log that continues
   // the snapshot at `snapshot_position`.
   void continue_snapshot(LogPosition snapshot_position, StoredState& state);
@@ -74,7 +76,11 @@ class LogStore {
   };
   using Locations = std::deque<Location>;
 
-  Task<Result<bool>> replay_segment(uint64_t number, StoredState& state);
+  Task<Result<bool>> replay_segment(Runtime& runtime, uint64_t number,
+                                    StoredState& state);
+  // Replays the valid records at the start of `bytes`.
+  Result<void> replay_records(uint64_t segment_number, ByteSpan bytes,
+                              StoredState& state);
   Task<Result<uint64_t>> decode_records(uint64_t segment_number,
                                         uint64_t offset, uint64_t end_offset);
   Task<Result<void>> trim_tail();

@@ -32,7 +32,7 @@ class LogStoreTest : public testing::Test {
   }
   Result<StoredState> try_open_store(LogPosition snapshot_position = {}) {
     restart_machine();
-    ASSIGN_OR_RETURN(StoredState state, run_task(store_->open_log()));
+    ASSIGN_OR_RETURN(StoredState state, run_task(store_->open_log(*process_)));
     store_->continue_snapshot(snapshot_position, state);
     return state;
   }
@@ -204,7 +204,7 @@ TEST_F(LogStoreTest, RecordWhoseSyncFailedIsNotReplayed) {
   process_->crash();
   start_process();
   const LogPosition replayed_position =
-      run_task(store_->open_log()).get_value().terms.get_last();
+      run_task(store_->open_log(*process_)).get_value().terms.get_last();
   EXPECT_EQ(open_store().terms.get_last(), replayed_position);
 }
 

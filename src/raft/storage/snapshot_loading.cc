@@ -1,5 +1,6 @@
 #include "raft/storage/snapshot_loading.h"
 
+#include <atomic>
 #include <vector>
 
 #include "runtime/synchronization.h"
@@ -8,40 +9,43 @@ namespace arenafs::raft {
 namespace {
 
 constexpr size_t kDecoderCount = 8;
-// The decoders of a batch wait for the slowest.
-constexpr size_t kChunksPerBatch = 16 * kDecoderCount;
 
 struct PendingChunk {
+  SnapshotRecord record;
+  Result<void> result;
   std::string data;
+  // Null for the chunk without data.
   SnapshotSink::ChunkInstaller install_chunk;
 };
 
-struct Batch {
-  std::vector<PendingChunk> chunks;
-  // The chunks that a decoder has taken.
-  size_t claimed_count = 0;
-};
+using Batch = std::vector<PendingChunk>;
 
-// `chunk` is the next one before and after the call.
-Task<Result<void>> read_batch(SnapshotFileReader& reader,
-                              wire::SnapshotChunk& chunk, Batch& batch) {
-  while (chunk.has_data() && batch.chunks.size() < kChunksPerBatch) {
-    batch.chunks.emplace_back().data = std::move(*chunk.mutable_data());
-    CO_RETURN_IF_ERROR(co_await reader.read_chunk(chunk));
-  }
+Task<Result<void>> read_batch(SnapshotFileReader& reader, uint64_t offset,
+                              Batch& batch) {
+  CO_ASSIGN_OR_RETURN(std::vector<SnapshotRecord> records,
+                      co_await reader.read_records(offset));
+  for (SnapshotRecord& record : records) batch.push_back({std::move(record)});
   co_return {};
 }
 
-Task<Result<void>> run_decoder(Runtime& runtime, SnapshotSink& sink,
-                               Batch& batch) {
-  while (batch.claimed_count < batch.chunks.size()) {
-    PendingChunk& chunk = batch.chunks[batch.claimed_count++];
-    const auto decode_chunk = [&] {
-      chunk.install_chunk = sink.decode_chunk(chunk.data);
-    };
-    // Decoding takes far longer per byte than a copy.
-    co_await runtime.run_unlocked(kMaxRecordSize, decode_chunk);
-  }
+// `claimed_count` counts the chunks that a decoder has taken.
+Task<Result<void>> run_decoder(Runtime& runtime,
+                               const SnapshotFileReader& reader,
+                               SnapshotSink& sink, Batch& batch,
+                               std::atomic<size_t>& claimed_count) {
+  const auto decode_chunks = [&] {
+    wire::SnapshotChunk chunk;
+    for (size_t index = claimed_count++; index < batch.size();
+         index = claimed_count++) {
+      PendingChunk& pending = batch[index];
+      pending.result = reader.decode_chunk(pending.record, chunk);
+      if (pending.result.has_error() || !chunk.has_data()) continue;
+      pending.data = std::move(*chunk.mutable_data());
+      pending.install_chunk = sink.decode_chunk(pending.data);
+    }
+  };
+  // Decoding takes far longer per byte than a copy.
+  co_await runtime.run_unlocked(kMaxRecordSize, decode_chunks);
   co_return {};
 }
 
@@ -68,27 +72,43 @@ Task<Result<void>> check_loaded_state(Runtime& runtime, SnapshotSink& sink) {
   co_return {};
 }
 
-}  // namespace
-
-Task<Result<void>> load_chunks(Runtime& runtime, SnapshotFileReader& reader,
-                               wire::SnapshotChunk& chunk, SnapshotSink& sink) {
+// Returns the record of the chunk without data.
+Task<Result<SnapshotRecord>> install_chunks(Runtime& runtime,
+                                            SnapshotFileReader& reader,
+                                            SnapshotSink& sink) {
   Batch next_batch;
-  while (chunk.has_data() || !next_batch.chunks.empty()) {
+  CO_RETURN_IF_ERROR(co_await read_batch(reader, /*offset=*/0, next_batch));
+  while (true) {
     Batch batch = std::exchange(next_batch, {});
+    std::atomic<size_t> claimed_count = 0;
     std::vector<Task<Result<void>>> tasks;
-    tasks.push_back(read_batch(reader, chunk, next_batch));
+    tasks.push_back(
+        read_batch(reader, batch.back().record.get_end_offset(), next_batch));
     for (size_t index = 0; index < kDecoderCount; ++index) {
-      tasks.push_back(run_decoder(runtime, sink, batch));
+      tasks.push_back(run_decoder(runtime, reader, sink, batch, claimed_count));
     }
     const std::vector<Result<void>> results =
         co_await collect_all(runtime, std::move(tasks));
-    // A decoder leaves its errors to the installers.
-    if (results.front().has_error()) co_return results.front();
-    for (const PendingChunk& pending : batch.chunks) {
+    for (const PendingChunk& pending : batch) {
+      if (pending.result.has_error()) co_return pending.result.get_error();
+      if (!pending.install_chunk) co_return pending.record;
       CO_RETURN_IF_ERROR(pending.install_chunk());
     }
+    // Only the read can fail: a decoder leaves its errors in the batch.
+    if (results.front().has_error()) co_return results.front().get_error();
   }
-  co_return co_await check_loaded_state(runtime, sink);
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> load_chunks(Runtime& runtime, SnapshotFileReader& reader,
+                                   wire::SnapshotChunk& last_chunk,
+                                   SnapshotSink& sink) {
+  CO_ASSIGN_OR_RETURN(const SnapshotRecord last_record,
+                      co_await install_chunks(runtime, reader, sink));
+  CO_RETURN_IF_ERROR(reader.decode_chunk(last_record, last_chunk));
+  CO_RETURN_IF_ERROR(co_await check_loaded_state(runtime, sink));
+  co_return last_record.get_end_offset();
 }
 
 }  // namespace arenafs::raft

@@ -6,10 +6,11 @@
 
 namespace arenafs::raft {
 
-// Adds `chunk` and the remaining chunks of `reader` to `sink`, and decodes them
-// on several threads. Then runs its checks. After a success, `chunk` is the one
-// without data.
-Task<Result<void>> load_chunks(Runtime& runtime, SnapshotFileReader& reader,
-                               wire::SnapshotChunk& chunk, SnapshotSink& sink);
+// Adds all chunks of `reader`, which has read its first, to `sink`. It verifies
+// and decodes them on several threads. Then runs the sink's checks. Returns the
+// size of the snapshot, and sets `last_chunk` to the one without data.
+Task<Result<uint64_t>> load_chunks(Runtime& runtime, SnapshotFileReader& reader,
+                                   wire::SnapshotChunk& last_chunk,
+                                   SnapshotSink& sink);
 
 }  // namespace arenafs::raft

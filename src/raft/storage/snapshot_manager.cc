@@ -51,11 +51,12 @@ Task<Result<void>> SnapshotManager::restore_from_file() {
   CO_RETURN_IF_ERROR(co_await reader.read_chunk(chunk));
   const std::unique_ptr<SnapshotSink> sink =
       context_.application.begin_restore(chunk.position().index());
-  CO_RETURN_IF_ERROR(
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t size,
       co_await load_chunks(context_.runtime, reader, chunk, *sink));
   CO_RETURN_IF_ERROR(sink->install_state());
   position_ = decode_position(chunk.position());
-  size_ = reader.get_offset();
+  size_ = size;
   spdlog::info("loaded a snapshot of size={} at index={} in {} ms", size_,
                position_.index,
                (context_.runtime.get_time() - start_time) / 1ms);
