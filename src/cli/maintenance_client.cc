@@ -104,11 +104,10 @@ Result<proto::Topology> MaintenanceClient::get_topology() {
 
 Result<proto::ReplicaStatus> MaintenanceClient::probe_replica(
     const std::string& name, const std::string& address,
-    bool attests_lost_witnesses) {
+    const proto::GetReplicaStatus& options) {
   proto::MetadataRequest request;
+  *request.mutable_get_replica_status() = options;
   request.mutable_get_replica_status()->set_must_probe_disk(true);
-  request.mutable_get_replica_status()->set_attests_lost_witnesses(
-      attests_lost_witnesses);
   ASSIGN_OR_RETURN(
       const proto::MetadataResponse response,
       client_.get_runtime().run(call_server<proto::MetadataResponse>(

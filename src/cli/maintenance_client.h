@@ -37,7 +37,7 @@ class MaintenanceClient {
   // server does not answer within 3 s.
   Result<proto::ReplicaStatus> probe_replica(
       const std::string& name, const std::string& address,
-      bool attests_lost_witnesses = false);
+      const proto::GetReplicaStatus& options = {});
   Result<proto::BlockServerStatus> probe_block_server(
       const std::string& name, const std::string& address);
   Result<proto::LunAttachment> inspect_lun(const std::string& server_name,

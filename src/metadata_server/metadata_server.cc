@@ -33,6 +33,7 @@ using metadata_server::LeaderTerm;
 // Covers two attempts to transfer the leadership.
 constexpr Duration kResignationTimeout = 1500ms;
 constexpr Duration kChunkTimeout = 100ms;
+constexpr Duration kBlockServerProbeTimeout = 1s;
 
 Result<MetadataServerConfig> find_server_config(const Config& config,
                                                 const std::string& name) {
@@ -250,6 +251,7 @@ class MetadataServer::Implementation final : public raft::Application {
       Buffer /*payload*/) {
     Reply<proto::MetadataResponse> reply;
     if (request.has_get_replica_status()) {
+      std::vector<std::string> unreachable_names;
       if (principal.role == Role::kMount) {
         reachability_.mount_searches.record_probe(
             principal.name, runtime_.get_time(),
@@ -268,8 +270,16 @@ class MetadataServer::Implementation final : public raft::Application {
       } else if (principal.role == Role::kAdministrator &&
                  request.get_replica_status().must_probe_disk()) {
         co_await replica_->probe_disk();
+        if (request.get_replica_status().must_probe_block_servers()) {
+          unreachable_names =
+              co_await watermark_store_.find_unreachable_servers(
+                  runtime_.get_time() + kBlockServerProbeTimeout);
+        }
       }
-      *reply.message.mutable_replica_status() = describe_replica(principal);
+      proto::ReplicaStatus& status = *reply.message.mutable_replica_status();
+      status = describe_replica(principal);
+      status.mutable_unreachable_block_server_names()->Add(
+          unreachable_names.begin(), unreachable_names.end());
       co_return std::move(reply);
     }
     if (request.has_join() && principal.role == Role::kMount) {

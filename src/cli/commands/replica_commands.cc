@@ -189,10 +189,11 @@ Result<void> attest_lost_witnesses(MaintenanceClient& client) {
        client.get_config().metadata_servers) {
     RETURN_IF_ERROR(find_running_replica(client, server.name));
   }
+  proto::GetReplicaStatus options;
+  options.set_attests_lost_witnesses(true);
   for (const MetadataServerConfig& server :
        client.get_config().metadata_servers) {
-    RETURN_IF_ERROR(client.probe_replica(server.name, server.address,
-                                         /*attests_lost_witnesses=*/true));
+    RETURN_IF_ERROR(client.probe_replica(server.name, server.address, options));
   }
   RETURN_IF_ERROR(
       client.repeat_request(make_topology_request(), check_current_witnesses));

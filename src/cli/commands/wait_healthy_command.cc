@@ -45,18 +45,35 @@ class CatchUpRound {
   std::optional<TimePoint> deadline_;
 };
 
+// A replica can also know servers that have left, which own no LUN.
+void add_partition_problem(const proto::ReplicaStatus& status,
+                           const proto::Topology& topology,
+                           Problems& problems) {
+  std::vector<std::string> names;
+  for (const std::string& name : status.unreachable_block_server_names()) {
+    if (std::ranges::count(topology.luns(), name, &proto::Lun::server_name) > 0)
+      names.push_back(name);
+  }
+  if (names.empty()) return;
+  problems.push_back(fmt::format("{}: it does not reach {}", status.name(),
+                                 fmt::join(names, ", ")));
+}
+
 // The leader notices a restart only at its next heartbeat, so each replica is
 // asked too.
 AppliedIndexes probe_replicas(MaintenanceClient& client,
                               const proto::Topology& topology,
+                              bool must_probe_block_servers,
                               Problems& problems) {
   AddressOverrides overrides(client.get_config().metadata_servers);
+  proto::GetReplicaStatus options;
+  options.set_must_probe_block_servers(must_probe_block_servers);
   AppliedIndexes indexes;
   for (const auto& replica : topology.group().replicas()) {
     const std::string& name = replica.name();
     if (name.empty()) continue;
-    const Result<proto::ReplicaStatus> status =
-        client.probe_replica(name, overrides.resolve_replica_address(replica));
+    const Result<proto::ReplicaStatus> status = client.probe_replica(
+        name, overrides.resolve_replica_address(replica), options);
     if (status.has_error()) {
       problems.push_back(status.get_error().message);
     } else if (!get_replica_problem(status).empty()) {
@@ -65,6 +82,7 @@ AppliedIndexes probe_replicas(MaintenanceClient& client,
       problems.push_back(name + ": " + topology.replica_problems().at(name));
     } else {
       indexes[name] = status.get_value().applied_index();
+      add_partition_problem(status.get_value(), topology, problems);
     }
   }
   return indexes;
@@ -131,8 +149,11 @@ Result<void> check_health(MaintenanceClient& client,
                           const proto::Topology& topology,
                           CatchUpRound& round) {
   Problems problems;
-  const AppliedIndexes indexes = probe_replicas(client, topology, problems);
   add_lun_problems(client, topology, problems);
+  // No replica reaches a server that is down.
+  const AppliedIndexes indexes =
+      probe_replicas(client, topology,
+                     /*must_probe_block_servers=*/problems.empty(), problems);
   if (!problems.empty())
     return make_error(ErrorCode::kBusy, "{}", fmt::join(problems, "; "));
   RETURN_IF_ERROR(check_current_witnesses(topology));

@@ -51,6 +51,7 @@ ArrayWatermarkStore::ArrayWatermarkStore(Runtime& runtime,
     : runtime_(runtime),
       credentials_(std::move(credentials)),
       epoch_lease_(config.timers.store_epoch_lease),
+      replica_overrides_(config.metadata_servers),
       directory_(config.block_servers) {
   for (const MetadataServerConfig& replica : config.metadata_servers)
     replica_addresses_.insert(replica.address);
@@ -111,7 +112,7 @@ Task<Result<std::string>> ArrayWatermarkStore::relay_request(
 
 ArrayWatermarkStore::BlockServer& ArrayWatermarkStore::get_server(
     const std::string& name, const std::string& address, bool is_relayed) {
-  BlockServer& server = servers_[{name, address}];
+  BlockServer& server = servers_[{name, address, is_relayed}];
   if (server.channel == nullptr) {
     server = {name, address,
               std::make_unique<Channel>(runtime_, credentials_, address),
@@ -134,6 +135,49 @@ ArrayWatermarkStore::list_servers() {
       servers.push_back(&get_server(name, relay.address, /*is_relayed=*/true));
   }
   return servers;
+}
+
+// Returns a path through each other replica to each of `servers` that has
+// failed, except the paths in `servers`. Only the longest log can win an
+// election, so its replica must reach the witnesses if any voter does.
+std::vector<ArrayWatermarkStore::BlockServer*>
+ArrayWatermarkStore::list_fallback_relays(
+    const raft::Configuration& configuration,
+    const std::vector<BlockServer*>& servers) {
+  std::vector<BlockServer*> relays;
+  for (const BlockServer* server : servers) {
+    if (server->is_relayed ||
+        server->last_listing_result != ListingResult::kFailed)
+      continue;
+    for (const auto& replica : configuration.replicas()) {
+      if (replica.name().empty() ||
+          replica.name() == credentials_.principal.name)
+        continue;
+      BlockServer& relay = get_server(
+          server->name, replica_overrides_.resolve_replica_address(replica),
+          /*is_relayed=*/true);
+      if (std::ranges::count(servers, &relay) == 0) relays.push_back(&relay);
+    }
+  }
+  return relays;
+}
+
+Task<std::vector<std::string>> ArrayWatermarkStore::find_unreachable_servers(
+    TimePoint deadline) {
+  std::vector<BlockServer*> servers = list_servers();
+  std::erase_if(servers, std::mem_fn(&BlockServer::is_relayed));
+  proto::BlockRequest request;
+  request.mutable_raise_watermark();
+  std::vector<Task<Result<proto::BlockResponse>>> calls;
+  calls.reserve(servers.size());
+  for (BlockServer* server : servers)
+    calls.push_back(call_server(*server, request, deadline));
+  const auto responses = co_await collect_all(runtime_, std::move(calls));
+  std::vector<std::string> names;
+  for (size_t index = 0; index < servers.size(); ++index) {
+    if (responses[index].has_error()) names.push_back(servers[index]->name);
+  }
+  co_return names;
 }
 
 // Unless a server is known to have a working path, returns all of `servers`
@@ -183,7 +227,16 @@ Task<raft::WatermarkResponse> ArrayWatermarkStore::call_witnesses(
     raft::ConfigurationPointer configuration,
     std::optional<raft::Watermark> raised_value, bool must_reload,
     TimePoint deadline) {
-  const std::vector<BlockServer*> servers = list_servers();
+  std::vector<BlockServer*> servers = list_servers();
+  // A call does not wait for a fallback relay until that has answered.
+  std::vector<BlockServer*> probed_relays;
+  for (BlockServer* relay : list_fallback_relays(*configuration, servers)) {
+    if (relay->last_listing_result == ListingResult::kSucceeded) {
+      servers.push_back(relay);
+    } else if (relay->pending_call_count == 0) {
+      probed_relays.push_back(relay);
+    }
+  }
   const std::set<raft::WitnessId> witnesses =
       list_all_witnesses(*configuration);
   const raft::Watermark value = raised_value.value_or(raft::Watermark());
@@ -192,8 +245,10 @@ Task<raft::WatermarkResponse> ArrayWatermarkStore::call_witnesses(
     // Until the group has witnesses, the progress can still refute its log.
     const raft::Watermark progress =
         witnesses.empty() ? raft::Watermark() : value;
-    for (BlockServer* server : servers)
-      runtime_.spawn(raise_progress(*server, progress, deadline));
+    for (const auto* list : {&servers, &probed_relays}) {
+      for (BlockServer* server : *list)
+        runtime_.spawn(raise_progress(*server, progress, deadline));
+    }
   }
 
   const auto call = std::make_shared<Call>(runtime_, deadline);
@@ -276,6 +331,8 @@ Task<void> ArrayWatermarkStore::raise_progress(BlockServer& server,
   *request.mutable_raise_watermark() = raft::encode_watermark(watermark);
   request.set_sender_address(own_address_);
   const auto response = co_await call_server(server, request, deadline);
+  server.last_listing_result =
+      response.has_error() ? ListingResult::kFailed : ListingResult::kSucceeded;
   if (response.has_error()) co_return;
   server.listing_time = runtime_.get_time();
   server.writable_luns.clear();

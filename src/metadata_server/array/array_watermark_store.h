@@ -3,8 +3,10 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <tuple>
 #include <vector>
 
+#include "config/address_overrides.h"
 #include "metadata_server/array/block_server_directory.h"
 #include "net/channel.h"
 #include "protocol/block.pb.h"
@@ -14,6 +16,7 @@
 namespace arenafs::metadata_server {
 
 // Reaches the witnesses through whichever block servers have a path to them.
+// It calls a server that does not answer it through the other replicas too.
 // Must outlive the tasks of `runtime`, because a call continues on the slower
 // servers after it returns.
 class ArrayWatermarkStore final : public raft::WatermarkStore {
@@ -38,6 +41,10 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
       raft::ConfigurationPointer configuration,
       std::optional<raft::Watermark> raised_value, bool must_reload,
       TimePoint deadline) override;
+
+  // Calls each block server directly, and returns the names of those that do
+  // not answer by `deadline`.
+  Task<std::vector<std::string>> find_unreachable_servers(TimePoint deadline);
 
   // Also calls `server_name` through the replica at `relay_address`, for as
   // long as that one relays its requests.
@@ -69,6 +76,7 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   }
 
  private:
+  enum class ListingResult { kNone, kSucceeded, kFailed };
   struct BlockServer {
     std::string name;
     std::string address;
@@ -81,6 +89,7 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
     // Of every LUN in that listing.
     std::set<uint64_t> listed_uuids;
     TimePoint listing_time = TimePoint::min();
+    ListingResult last_listing_result = ListingResult::kNone;
   };
   struct Relay {
     std::string address;
@@ -91,6 +100,9 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   BlockServer& get_server(const std::string& name, const std::string& address,
                           bool is_relayed);
   std::vector<BlockServer*> list_servers();
+  std::vector<BlockServer*> list_fallback_relays(
+      const raft::Configuration& configuration,
+      const std::vector<BlockServer*>& servers);
   std::vector<BlockServer*> choose_paths(
       const raft::WitnessId& witness,
       const std::vector<BlockServer*>& servers) const;
@@ -111,9 +123,10 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   std::string own_address_;
   // Those that the configuration file lists.
   std::set<std::string> replica_addresses_;
+  AddressOverrides replica_overrides_;
   BlockServerDirectory directory_;
-  // By name and address.
-  std::map<std::pair<std::string, std::string>, BlockServer> servers_;
+  // By name, address and `is_relayed`.
+  std::map<std::tuple<std::string, std::string, bool>, BlockServer> servers_;
   // By server name.
   std::map<std::string, Relay> relays_;
   std::map<raft::WitnessId, ListedLun> listed_luns_;

@@ -1,7 +1,7 @@
 """`member retire` never ends while followers relay for the leader (O10, R13).
 
 The links between the leader and the block servers fail. The relay keeps that replica the leader,
-and `wait-healthy` succeeds, but the list of retired names is sent only over the failed links.
+but the list of retired names is sent only over the failed links.
 """
 
 import signal
@@ -22,7 +22,6 @@ def run_case():
         time.sleep(6)
         (cluster.get_mount_path(0) / "frame").write_bytes(bytes(100_000))
         print(f"leader={cluster.get_leader()}")
-        run_and_print(cluster, "wait-healthy", "--timeout", "10s")
         result = run_and_print(cluster, "member", "retire", "mount-1", "--timeout", "15s")
         assert_correct(result.returncode == 0)
 
