@@ -56,7 +56,7 @@ mtype:Defence = {
 
 /* The configuration in the log of the replica `self`. */
 #define has_change has_bit(logs[self], change_term)
-#define is_settled has_bit(acknowledged_entries, change_term)
+#define is_settled has_bit(settled_entries, change_term)
 #define voter_mask \
   (CHANGE == (has_change -> REMOVAL : ADDITION) -> FIRST_TWO_REPLICAS : ALL_REPLICAS)
 #define uses_new_witnesses (CHANGE == WITNESSES && has_change)
@@ -87,6 +87,8 @@ byte admitted_followers[TERM_COUNT + 1];
 /* Also indexed by term. Zero until the election is won. */
 byte leader_logs[TERM_COUNT + 1];
 byte acknowledged_entries;
+/* Those whose acknowledgement also ends a transition. */
+byte settled_entries;
 /* Those that their own term has acknowledged. Each implies the earlier ones. */
 byte acknowledged_terms;
 
@@ -122,6 +124,10 @@ inline check_leader_completeness() {
 #define can_omit_watermark(mask) \
   ((mask) == ALL_REPLICAS && (has_log_flag || is_removed(FLAG_BEFORE_COMMIT)))
 
+/* A change of the witnesses delays no commit while the old ones have the flag. */
+#define can_commit_during_change(mask) \
+  ((mask) == ALL_REPLICAS && CHANGE == WITNESSES && initial_flag)
+
 #define is_trusted(replica) \
   (is_removed(RECOVERY_RULE) || !has_bit(recovering_replicas, replica))
 
@@ -154,6 +160,12 @@ inline raise_position(set) {
          initial_flag || CHANGE == FLAG && has_bit(leader_logs[term], change_term)
   :: else
   fi
+}
+
+inline acknowledge_entries() {
+  acknowledged_entries = acknowledged_entries | leader_logs[term];
+  acknowledged_terms = acknowledged_terms | get_bit(term);
+  check_leader_completeness()
 }
 
 /* The vote replaces that of an earlier incarnation. */
@@ -295,20 +307,22 @@ end_lead:
   /* The raise of the settled entry, which can land at any later time. */
   :: atomic {
        CHANGE == FLAG && initial_flag && watermark_flag[0] && is_raised &&
-       has_bit(acknowledged_entries & leader_logs[term], change_term) &&
+       has_bit(settled_entries & leader_logs[term], change_term) &&
        watermark_position[0] == leader_logs[term] -> watermark_flag[0] = false
      }
   :: atomic {
        is_active && (can_omit_watermark(holders) || is_majority(witnesses) ||
                      is_removed(WATERMARK_COMMIT) && is_majority(holders) ||
                      is_removed(WITNESS_ROUND) && is_raised) ->
-       acknowledged_entries = acknowledged_entries | leader_logs[term];
-       acknowledged_terms = acknowledged_terms | get_bit(term);
-       check_leader_completeness();
+       settled_entries = settled_entries | leader_logs[term];
+       acknowledge_entries();
 #ifdef REACHABILITY
        assert(!(used_watermark && acknowledged_entries != get_bit(term)));
 #endif
        skip
+     }
+  :: atomic {
+       is_active && can_commit_during_change(holders) -> acknowledge_entries()
      }
   od
 }

@@ -23,7 +23,7 @@ Committer::Committer(CoreState& state, Followers& followers)
 
 void Committer::advance_state() {
   commit_raised_entries();
-  if (can_omit_raise(state_.get_configuration())) commit_unanimous_entries();
+  commit_unanimous_entries();
   update_last_voter_wait();
   request_raise();
   const uint64_t last_index = state_.log.get_last().index;
@@ -42,6 +42,7 @@ TimePoint Committer::get_next_deadline() const { return next_raise_time_; }
 
 void Committer::commit_through(uint64_t index) {
   if (index >= first_index_) {
+    settled_index_ = std::max(settled_index_, index);
     state_.commit_index = std::max(state_.commit_index, index);
   }
 }
@@ -57,15 +58,20 @@ void Committer::commit_raised_entries() {
     commit_through(std::min(held_index, raise.index));
   }
   std::erase_if(durable_raises_, [this](const DurableRaise& raise) {
-    return raise.index <= state_.commit_index;
+    return raise.index <= settled_index_;
   });
 }
 
 void Committer::commit_unanimous_entries() {
-  const uint64_t unanimous_index = get_held_index(state_.voter_count);
-  if (unanimous_index <= state_.commit_index) return;
-  COUNT_EVENT("raft.committed_without_watermark");
-  commit_through(unanimous_index);
+  const Configuration& configuration = state_.get_configuration();
+  if (!can_commit_without_raise(configuration)) return;
+  const uint64_t index = get_held_index(state_.voter_count);
+  if (index < first_index_) return;
+  if (index > state_.commit_index) {
+    COUNT_EVENT("raft.committed_without_watermark");
+    state_.commit_index = index;
+  }
+  if (can_omit_raise(configuration)) commit_through(index);
 }
 
 void Committer::update_last_voter_wait() {
@@ -81,7 +87,7 @@ void Committer::update_last_voter_wait() {
 TimePoint Committer::schedule_raise(uint64_t majority_index) const {
   const bool is_awaited =
       majority_index >
-      std::max({state_.commit_index, raised_index_, requested_index_});
+      std::max({settled_index_, raised_index_, requested_index_});
   TimePoint raise_time = is_awaited ? state_.now : kNoDeadline;
   if (is_awaited && can_omit_raise(state_.get_configuration()) &&
       !was_last_voter_late_) {
@@ -162,7 +168,7 @@ void Committer::record_durable_raise(const WatermarkRequest& request,
              index <= durable_raises_.back().index) {
     return;
   }
-  if (index <= state_.commit_index) return;
+  if (index <= settled_index_) return;
   const bool needs_round = needs_every_voter || !request.must_reload;
   if (!needs_round) COUNT_EVENT("raft.raise_confirmed_by_reload");
   durable_raises_.push_back(

@@ -18,9 +18,9 @@ namespace arenafs::raft {
 //    witnesses have reloaded after step 2 and found no later claim, so any
 //    such election finds the entry when it reloads after its claim.
 //
-// If can_omit_raise(), it is also committed once every voter holds it. The
-// watermark then follows in the background, and tells candidates that it may
-// lag.
+// If can_commit_without_raise(), it is also committed once every voter holds
+// it. The watermark then follows in the background, and tells candidates that
+// it may lag.
 class Committer {
  public:
   // The leader's first entry is the last of the log.
@@ -28,6 +28,9 @@ class Committer {
 
   void advance_state();
   TimePoint get_next_deadline() const;
+  // The commit index, without the entries that only the voters have committed
+  // during a transition. A transition ends once this index reaches it.
+  uint64_t get_settled_index() const { return settled_index_; }
   // Returns the start of the last raise that a quorum has stored entirely.
   TimePoint get_successful_raise_time() const { return successful_raise_time_; }
   // Makes the next raise due at once.
@@ -59,6 +62,7 @@ class Committer {
   CoreState& state_;
   Followers& followers_;
   uint64_t first_index_;
+  uint64_t settled_index_ = state_.commit_index;
   // Those that wait for step 3.
   std::deque<DurableRaise> durable_raises_;
   // The last index that a quorum of the witnesses holds.

@@ -53,6 +53,12 @@ bool can_omit_raise(const Configuration& configuration) {
          (configuration.may_lag() && !configuration.is_transitional());
 }
 
+bool can_commit_without_raise(const Configuration& configuration) {
+  return can_omit_raise(configuration) ||
+         (configuration.may_lag() && configuration.keeps_voters() &&
+          !configuration.previous_witnesses().empty());
+}
+
 bool is_well_formed(const Configuration& configuration) {
   const size_t index_count = configuration.replicas_size();
   if (index_count > kMaxMemberCount ||

@@ -337,6 +337,44 @@ TEST_F(CoreTest, FlagReachesTheWatermarkBeforeACommitOmitsTheRaise) {
   EXPECT_LT(get_commit_index(0), index);
 }
 
+TEST_F(CoreTest, ChangeOfWitnessesDelaysCommitsOnlyIfTheFlagIsClear) {
+  for (const bool has_flag : {false, true}) {
+    members_.clear();
+    watermark_ = {};
+    create_led_group(3);
+    if (!has_flag) clear_lag_flag();
+    is_array_available_ = false;
+    start_change(0, plan_witness_change(get_configuration(0), {{.uuid = 2}}))
+        .get_value();
+    const uint64_t index = propose_command(0);
+    advance_time(1s);
+    EXPECT_EQ(get_commit_index(0) == index, has_flag);
+    EXPECT_TRUE(get_configuration(0).is_transitional());
+    is_array_available_ = true;
+    advance_time(200ms);
+    EXPECT_FALSE(get_configuration(0).is_transitional());
+  }
+}
+
+TEST_F(CoreTest, CommitDuringChangeOfWitnessesSurvivesMajorityRollback) {
+  create_led_group(3);
+  const StoredState old_disk = members_[1].disk;
+  is_array_available_ = false;
+  start_change(0, plan_witness_change(get_configuration(0), {{.uuid = 2}}))
+      .get_value();
+  const uint64_t index = propose_command(0);
+  ASSERT_EQ(get_commit_index(0), index);
+  members_[0].is_connected = false;
+  for (const size_t member : {1, 2}) roll_back_member(member, old_disk);
+  start_member(0);
+  is_array_available_ = true;
+  advance_time(10s);
+  EXPECT_FALSE(find_connected_leader());
+  members_[0].is_connected = true;
+  advance_time(5s);
+  EXPECT_GT(get_commit_index(1), index);
+}
+
 TEST_F(CoreTest, CopiesOfWitnessesCountOnlyWithEveryVoter) {
   has_only_copies_ = true;
   create_led_group(3);

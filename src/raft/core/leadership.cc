@@ -66,7 +66,8 @@ bool Leadership::lacks_witnesses() const {
   const TimePoint raise_time =
       std::max(start_time_, committer_.get_successful_raise_time());
   return state_.now - raise_time >= 3 * state_.timing.stall_timeout &&
-         (has_failed_voter() || !can_omit_raise(state_.get_configuration()));
+         (has_failed_voter() ||
+          !can_commit_without_raise(state_.get_configuration()));
 }
 
 Result<LogPosition> Leadership::append_command(std::string command) {
@@ -259,7 +260,7 @@ void Leadership::advance_state() {
     commit_time_ = state_.now;
   }
   if (state_.get_configuration().is_transitional() && !transfer_ &&
-      state_.commit_index >= get_configuration_index()) {
+      committer_.get_settled_index() >= get_configuration_index()) {
     append_configuration(complete_transition(state_.get_configuration()));
   }
   update_lag_flag();
