@@ -195,7 +195,7 @@ Task<Result<bool>> LogStore::replay_segment(Runtime& runtime, uint64_t number,
   Result<void> result;
   const auto replay = [&] { result = replay_records(number, bytes, state); };
   co_await runtime.run_unlocked(bytes.size(), replay);
-  CO_RETURN_IF_ERROR(result);
+  if (result.has_error()) co_return result.get_error();
   // Only readable zeros after the last record prove that no other follows.
   if (readable_size < bytes.size() &&
       (readable_size <= end_offset_ || !is_zero_sector(bytes, end_offset_))) {

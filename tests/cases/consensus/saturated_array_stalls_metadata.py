@@ -1,6 +1,6 @@
 """Writers that saturate a slow array stop the mutations of an idle mount, although all replicas run
 (CW1, R23). The leader replaces each witness that is behind a queue with a LUN that is as busy, and
-every such change holds all commits.
+no such change may hold the commits.
 """
 
 import os
@@ -18,7 +18,7 @@ MAX_LATENCY_SECONDS = 3
 def run_case() -> None:
     """--control starts no writer."""
     with start_cluster(mounts=WRITER_MOUNT_COUNT + 1, size="8G", arena_size="32M",
-                       block_servers=6) as cluster:
+                       block_servers=6, paths=1) as cluster:
         cluster.enable_disk_limits()
         *writer_paths, idle_path = cluster.get_mount_paths()
 
