@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include "base/counter.h"
+#include "base/poll_interval.h"
 #include "client/session/membership.h"
 #include "client/session/page_leases.h"
 #include "fuse/timeout_tracker.h"
@@ -360,8 +361,10 @@ Task<bool> PageLeaseHolder::wait_for_applied_setattr(FilePointer file,
     }
     // The passes of many files wait in one queue.
     const TimePoint now = runtime_.get_time();
+    const Duration max_interval = scale_poll_interval(
+        kLeasePollInterval, notifier_.get_notification_count());
     co_await file->changed.wait(
-        now + std::clamp(now - deadline, kMinHoldTime, kLeasePollInterval));
+        now + std::clamp(now - deadline, kMinHoldTime, max_interval));
     co_await runtime_.yield();
   }
   co_return true;

@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "base/counter.h"
+#include "base/poll_interval.h"
 #include "fuse/page_retrieval.h"
 #include "fuse/timeout_tracker.h"
 
@@ -72,7 +73,9 @@ Task<void> PageNotifier::invalidate_range(FilePointer file, uint64_t offset,
   const auto is_complete = std::make_shared<bool>(false);
   std::optional<uint64_t> read_count;
   for (Duration interval = kBlockedThreadInterval; !*is_complete;
-       interval = std::min(2 * interval, kMaxRetryInterval)) {
+       interval = std::min(
+           2 * interval,
+           scale_poll_interval(kMaxRetryInterval, notification_count_))) {
     if (std::exchange(read_count, file->total_read_count) !=
         file->total_read_count) {
       COUNT_EVENT("fuse.pages_invalidated");

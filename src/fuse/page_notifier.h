@@ -23,6 +23,7 @@ class PageNotifier {
         replies_(replies) {}
 
   Task<void> wait_until_idle();
+  uint64_t get_notification_count() const { return notification_count_; }
 
   // These write the dirty pages that overlap the range to the client, and then
   // drop all that overlap it. The first considers only loaded pages.

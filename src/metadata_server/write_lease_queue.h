@@ -63,6 +63,7 @@ class WriteLeaseQueue {
   // Drops the positions whose retry is overdue, and returns their inodes.
   std::vector<InodeId> remove_expired(TimePoint now);
   std::vector<InodeId> list_inodes() const;
+  size_t get_inode_count() const { return queues_.size(); }
 
  private:
   struct Position {

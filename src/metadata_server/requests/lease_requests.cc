@@ -1,5 +1,6 @@
 #include "metadata_server/requests/lease_requests.h"
 
+#include "base/poll_interval.h"
 #include "metadata_server/clock_drift.h"
 #include "metadata_server/coherence/early_recall.h"
 #include "metadata_server/lease_durations.h"
@@ -125,7 +126,9 @@ Task<bool> wait_for_lease(LeaderTerm& term, LeaseRequest request,
       if (!holders.empty()) {
         if (is_overdue) break;
         if (now >= next_recall_time) {
-          next_recall_time = now + kRecallInterval;
+          next_recall_time =
+              now + scale_poll_interval(kRecallInterval,
+                                        term.lease_queue.get_inode_count());
           recall_pages(term, request, holders);
         }
         wake_time = std::min(wake_time, next_recall_time);
