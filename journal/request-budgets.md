@@ -65,3 +65,21 @@ N395. `BudgetLimitTest` expects each to fail.
 | The written files of a fenced mount | About 7 rows and one event each | The fence must list every file that can have lost data. Steps need a cursor in the member's row, and so a new snapshot format. Without one, a lease that is revoked between two steps loses its event. The default `memory_limit` allows about 45,000 files |
 | The directories above all links of one file | 3 rows each, several times per change, if a snapshot is older than the file | No test of ancestry takes constant time under renames. Saving the file for every snapshot directory instead would be correct, but copies up to 1 MB of links for each |
 | The quotas and snapshot directories that cover one file | A commit's 8,192 new slices, or the inode, once for each | Only an administrator creates them. A step of a commit can end only where its data overwrites slices |
+
+## The scripts of G17 to G20 at ten times their size
+
+One run each, on 32 cores that other jobs kept busy. Each cell has the script's size, then ten times that. CPU time and peak memory are those of the busiest replica, and include the set-up. No run had an election or a fence where its script checks that.
+
+| Script | What grew | Run, s | CPU, s | MiB | The script's measurement |
+|---|---|---|---|---|---|
+| `snapshot_growth_aborts_replicas` | Files, and the metadata limit | 8, 80 | 1, 18 | 193, 1,053 | ENOSPC, and no abort |
+| `snapshot_makes_truncation_stop_the_store` | Slices and links | 14, 130 | 2, 23 | 49, 82 | The truncation: 0.1, 1.3 s |
+| `snapshot_read_of_fragmented_file_stops_store` | To 10 million slices | 23, 206 | 7, 98 | 220, 1,600 | The reads: 0.1, 0.1 s |
+| `deep_tree_in_trash_stops_the_store` | Ten trees of 3,000 levels | 28, 306 | 7, 76 | 40, 68 | `trash list`: 0.1, 0.1 s |
+| `rename_into_quota_stops_leader` | To 480,000 links | 73, 263 | 11, 55 | 46, 145 | Another mount's longest call: 0.01, 0.03 s |
+| `shared_lock_holders_depose_leader` | To 4,000 threads. The holders are at their limit | 51, 51 | 16, 22 | 38, 58 | Another mount's longest write: 0.2, 0.1 s |
+| `closing_deleted_files_deposes_leader` | To 480,000 files, with `memory_limit` at 2 GiB | 71, 285 | 21, 99 | 63, 393 | Growth during the closes: 0, 9 MiB |
+| `idle_open_files_query_leader` | The same | 44, 209 | 7, 33 | 47, 233 | The idle leader: 0.02, 0.02 cores. The mount: 0.02, 0.20 |
+| `concurrent_recalls_fence_mount` | To 20,000 files | 7, 50 | 2, 19 | 54, 165 | The loads: 2.8, 19.7 s, after [a fix](bug-recall-polls-grow-with-waiters.md) |
+
+Two CPU times grew by more than twelve times: that of the snapshot's growth, whose first figure is rounded to 1 s, and that of the fragmented file, by 14 times. Neither was profiled.

@@ -8,6 +8,7 @@
 
 #include <optional>
 
+#include "metadata/context.h"
 #include "metadata/state.h"
 #include "protocol/mutation.pb.h"
 

@@ -47,8 +47,8 @@ struct Budget {
   uint64_t max_growth = 4 * kKiB;
 };
 
-// Both lists run in this order on one state. Every request must succeed.
-std::vector<Budget> list_command_budgets() {
+// The lists run in this order on one state. Every request must succeed.
+std::vector<Budget> list_file_budgets() {
   return {
       {"mutation {create {parent_id: $bottom name: 'new' mode: 040755}}",
        kWalks},
@@ -103,6 +103,11 @@ std::vector<Budget> list_command_budgets() {
       {"mutation {report_damage {extent {address: $address_deleted nonce: "
        "$nonce_deleted data_length: 1} length: 1}}"},
       {"mutation {barrier {}}"},
+  };
+}
+
+std::vector<Budget> list_space_budgets() {
+  return {
       {"control_scrub {start_pass: true}"},
       {"mutation {scrub {start_pass {}}}"},
       {"mutation {scrub {start_round {}}}"},
@@ -135,6 +140,11 @@ std::vector<Budget> list_command_budgets() {
        "name: 'restored'}}",
        2 * kWalks, 8 * kKiB},
       {"trash {purge {$trash_entries}}", 8 * kPage},
+  };
+}
+
+std::vector<Budget> list_administration_budgets() {
+  return {
       {"directory_snapshot {create {root_id: $top name: 'new'}}", kWalks},
       {"directory_snapshot {set_schedule {root_id: $top period_seconds: 60 "
        "keep_count: 1}}"},
@@ -270,10 +280,13 @@ std::string get_kind(const google::protobuf::Message& message) {
 class BudgetTest : public ExtremeStateTest {
  public:
   template <typename Request>
-  void expect_budgets(const std::vector<Budget>& budgets) {
+  void expect_budgets(const std::vector<std::vector<Budget>>& lists) {
     const std::string& name = Request::descriptor()->name();
     std::set<std::string> untested_kinds;
     add_kinds(Request::descriptor(), name, untested_kinds);
+    std::vector<Budget> budgets;
+    for (const auto& list : lists)
+      budgets.insert(budgets.end(), list.begin(), list.end());
     for (const Budget& budget : budgets) {
       SCOPED_TRACE(budget.request);
       const auto request = parse_message<Request>(expand_text(budget.request));
@@ -388,8 +401,9 @@ TEST_F(BudgetTest, EveryKindOfRequestStaysWithinItsBudget) {
   EXPECT_THAT(machine.check_invariants(), IsEmpty());
   EXPECT_LE(visited_row_count - initial_count, 16 * row_count);
 
-  expect_budgets<proto::Command>(list_command_budgets());
-  expect_budgets<proto::MetadataRequest>(list_read_budgets());
+  expect_budgets<proto::Command>({list_file_budgets(), list_space_budgets(),
+                                  list_administration_budgets()});
+  expect_budgets<proto::MetadataRequest>({list_read_budgets()});
 }
 
 // Each expects the failure of its assertion, while N395 is open.

@@ -1,6 +1,6 @@
-"""The rename of a directory of hard links into a quota gives EXDEV, so `mv` copies it and the move is
-not atomic (Q8). The work is the product of the files and the crossed quotas, so few files stand in
-for 170,000 under one quota.
+"""The rename of a directory of hard links into a quota gives EXDEV, so `mv` copies it, which is not
+atomic (Q8). The work is the product of the files and the crossed quotas, so few files stand in for
+170,000 under one quota.
 
 --control crosses one quota.
 """
