@@ -126,11 +126,15 @@ class SoakHarness(FaultHarness):
         assert read_event_count(self._cluster, "preload.byte_read", "mount-1") > 0
         assert self._cluster.run_json_command("snapshot", "list", "/")["snapshots"]
         assert self.fault_counts["completed_takeover"] or not self.fault_counts
+        wait_until(self._is_new_file_striped, "a file was striped")
+
+    def _is_new_file_striped(self):
+        """The stripes are longer until the LUNs have returned to their preferred servers."""
         path = self._cluster.get_mount_path(0) / "striped"
-        path.write_bytes(os.urandom(BLOCK_SERVER_COUNT * STRIPE_SIZE))
+        path.write_bytes(bytes(BLOCK_SERVER_COUNT * STRIPE_SIZE))
         extents = self._cluster.run_json_command("info", path)["extents"]
-        assert len(extents) >= BLOCK_SERVER_COUNT, extents
-        assert len({extent["lun_id"] for extent in extents}) > 1, extents
+        return (len(extents) >= BLOCK_SERVER_COUNT
+                and len({extent["lun_id"] for extent in extents}) > 1)
 
     def _choose_block_server(self):
         return self._random.choice([name for name in self._cluster.get_names("block-")
