@@ -44,5 +44,20 @@ Of about 4,750 CPU-seconds per run, the virtual CPUs waited for the host for 251
 - The plain `farm` is 3% lower, inside the old range. `hot-directory` is 6% lower, and lower in each round, with the same counts. The cause was not isolated. [Reply threads for all callers](reply-threads-for-all-callers.md) are a candidate:
   an earlier form of them cost that workload 10%.
 
+### How much the forwarded calls explain
+
+A later series built 0.6.0 a second time, with a library that forwards every write and every read at the file's offset, as correctness requires. It alternated with `e7dff18f`, which is 0.8.0 with new version numbers,
+by the same method with runs of 4 s. No run had an error, a wrong byte or a stale result.
+
+| Frames/s with the library | 0.6.0 | 0.6.0, forwarding | 0.8.0 |
+|---|--:|--:|--:|
+| `farm` | 168; 187; 182; 181 | 175; 175; 179; 176 | 166; 170; 161; 171 |
+| `farm`, an earlier series | 182; 176; 176; 172 | | 159; 172; 171; 163 |
+| `studio-farm` | 61.5; 62.9; 63.3; 63.8 | 37.6; 40.7; 41.3; 40.3 | 59.8; 60.5; 61.1; 63.0 |
+| `studio-farm`, an earlier series | 62.4; 59.7; 62.2; 61.1 | | 57.4; 61.1; 58.8; 59.5 |
+
+Forwarding costs `studio-farm` 36%, and the larger stdio calls regain all but 4%. In `farm` it explains 3 of 7%, and the rest is **not explained**.
+It is not the reply threads: `5ea109be` made 168 (157 to 174) frames/s in seven rounds, and its parent 169 (164 to 175). `hot-directory` made 2,655 and 2,728 creates/s there, in overlapping ranges.
+
 The plain studio workloads owe much of their gain to 0.7.0, which was not in this series. `d0085f1` did not run the studio workloads.
 An earlier attempt at this comparison is not reported: the host withheld up to 36% of the CPU time, and the rates of both versions were 3 to 20 times lower.
