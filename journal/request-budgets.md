@@ -44,6 +44,15 @@ Commands cannot use the counter: any later optimization would change where a rel
 
 The first, second and fourth apply from `rules_version` 8 on. The others change no result.
 
+With the counter, the index of heights and [shared pages](bug-state-outgrows-memory.md#the-freed-pages-of-a-table), `metadata_benchmark --files 2000000 --depth 7` gives these medians and ranges of three alternating runs on a busy machine:
+
+| | 0.8.0 | With them |
+|---|---|---|
+| Create, µs | 3.20 (2.99 to 3.28) | 3.26 (3.10 to 3.34) |
+| Commit, µs | 3.82 (3.59 to 3.99) | 3.89 (3.76 to 4.01) |
+| Load of a snapshot's chunk, ms | 1.53 (1.25 to 1.62) | 1.51 (1.44 to 1.79) |
+| Memory, MiB | 680 | 671 |
+
 ## Depth
 
 | Option | Result |
