@@ -38,6 +38,7 @@ class Violations {
                 std::forward<Arguments>(arguments)...);
   }
 
+  bool ignores_harmless() const { return ignores_harmless_; }
   std::vector<std::string> take_messages() { return std::move(messages_); }
 
  private:
