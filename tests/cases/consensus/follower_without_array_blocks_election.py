@@ -1,7 +1,7 @@
 """A follower that reaches no block server and has the longest log prevents elections (C1, R12).
 
-metadata-1 is cut off from the block servers, which `wait-healthy` must report. The leader dies while
-metadata-2 restarts. The two survivors reach each other, and metadata-2 reaches every witness. But
+metadata-1 is cut off from the block servers, which `wait-healthy` must report. The leader dies
+while metadata-2 restarts. The survivors reach each other, and metadata-2 reaches every witness. But
 only metadata-1 can get the votes, so it must read and raise the watermark through metadata-2.
 """
 
