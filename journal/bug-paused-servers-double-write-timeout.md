@@ -6,10 +6,10 @@ Found by an independent test of the core, by a model.
 
 **Cause.** A mount found one silent server per attempt, and each attempt doubled the timeout. The store prefers servers without recent grants, so it offered the silent ones.
 
-**Fix.** If a write times out while another LUN is suspended, the mount probes all other servers at once before it tries again. That case now takes 12.1 s.
+**Fix.** If a write times out while another LUN is suspended, the mount probes all other servers at once, and suspends the silent ones, before it tries again. That case now takes 12.1 s.
 Probing after the first timeout would save 6 s. It was rejected on paper: one timeout is common in an overload, where a late probe would suspend healthy servers.
 
-**Test.** `writes/paused_servers_double_write_timeout`.
+**Tests.** `writes/paused_servers_double_write_timeout`, and `dropped_data/two_paused_servers_drop_contended_write`, in which those timeouts outlasted a handover.
 
 **Cost.** One probe per server, and up to 3 s more before that attempt.
 

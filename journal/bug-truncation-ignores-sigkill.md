@@ -12,5 +12,5 @@ Found by an independent test of the cluster, by a model.
 
 ## Open
 
-`writes/msync_ignores_sigkill` shows the writeback. Its WRITE is a background request, which has no caller and gets no INTERRUPT. The process waits in `folio_wait_writeback` (`mm/page-writeback.c`) or `fuse_set_nowrite` (`fs/fuse/dir.c`), both uninterruptible;
-that is from memory of the source. Only a reply ends the wait, and an early error would drop the stores of every process that maps the file. The other calls that first commit a file's writes do not pass their caller yet.
+`writes/msync_ignores_sigkill` shows the writeback. Its WRITE is a background request, which has no caller and gets no INTERRUPT. `fuse_set_nowrite` (`fs/fuse/dir.c`) waits for it with `wait_event`, which no signal ends.
+Only a reply ends the wait, and an early error would drop the stores of every process that maps the file. The other calls that first commit a file's writes do not pass their caller yet.

@@ -173,14 +173,20 @@ Task<void> ArrayClient::handle_write_error(LunId lun_id, Error error) {
   if (!is_further_timeout || verification_end_time_ >= failure_time) co_return;
   COUNT_EVENT("client.servers_verified");
   std::set<std::string> server_names;
-  std::vector<Task<bool>> probes;
+  // A long disk call is no reason for a suspension: the whole array can be
+  // slow.
+  const auto probe_server = [this](LunId other_id) -> Task<void> {
+    const auto backlog = co_await probe_backlog(other_id, kBacklogTimeout);
+    if (backlog.has_error()) suspend_lun(other_id, backlog.get_error());
+  };
+  std::vector<Task<void>> probes;
   for (const auto& [other_id, lun] : luns_) {
     if (!suspended_luns_.contains(other_id) && !is_removed(other_id) &&
         server_names.insert(lun.server_name()).second) {
-      probes.push_back(verify_lun(other_id));
+      probes.push_back(probe_server(other_id));
     }
   }
-  std::ignore = co_await collect_all(runtime_, std::move(probes));
+  co_await run_all(runtime_, std::move(probes));
   verification_end_time_ = runtime_.get_time();
 }
 
@@ -604,6 +610,11 @@ Task<bool> ArrayClient::verify_lun(LunId lun_id) {
     suspend_lun(lun_id, {ErrorCode::kIoError, "its disk is stalled"});
   }
   co_return !suspended_luns_.contains(lun_id);
+}
+
+void ArrayClient::record_durable_extent(uint64_t length) {
+  if (length >= kMiB)
+    upload_progress_time_ = durable_extent_time_ = runtime_.get_time();
 }
 
 Error ArrayClient::explain_write_error(Error error) const {

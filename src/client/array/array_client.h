@@ -20,7 +20,7 @@ namespace arenafs {
 // The state of an uploader when it starts an extent.
 struct WriteAttempt {
   Duration timeout{};
-  // The failed uploads since the uploader's last commit.
+  // The failed uploads since an extent of the uploader last became durable.
   uint64_t failure_count = 0;
 
   // The writes of such an uploader are no evidence of progress.
@@ -97,6 +97,10 @@ class ArrayClient {
   // Returns when a write of an uploader that is not failing was last
   // acknowledged, or was found in a queue that advances.
   TimePoint get_upload_progress_time() const { return upload_progress_time_; }
+  // Unlike an acknowledged write, a durable extent is never sent again. So one
+  // of at least 1 MiB is progress even for an uploader that is failing.
+  void record_durable_extent(uint64_t length);
+  TimePoint get_durable_extent_time() const { return durable_extent_time_; }
   // Whether a LUN has recently lacked backing storage, as a sparse file on a
   // full file system does.
   bool lacks_backing_storage() const {
@@ -195,6 +199,7 @@ class ArrayClient {
   ConnectionPool connections_;
   ConnectionPool write_connections_;
   TimePoint upload_progress_time_ = TimePoint::min();
+  TimePoint durable_extent_time_ = TimePoint::min();
   // By the name of the owner.
   std::map<std::string, TimePoint> queued_read_deadlines_;
   // By name: until when a server counts as slow.

@@ -139,6 +139,7 @@ Task<Result<void>> ExtentUpload::write_and_flush(proto::WriteBlocks request,
         operation_, get_lun_id(extent_.address()), incarnation_, attempt_));
   }
   reservation_.set_queued_size(0);
+  array_.record_durable_extent(extent_.data_length());
   outcome_.emplace();
   settled_->notify_all();
   co_return {};

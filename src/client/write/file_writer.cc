@@ -682,7 +682,8 @@ void FileWriter::set_next_part(bool has_next_part) {
 }
 
 TimePoint FileWriter::get_upload_progress_time() const {
-  if (lease_ && lease_->uploader.is_failing()) return TimePoint::min();
+  if (lease_ && lease_->uploader.is_failing())
+    return context_.array.get_durable_extent_time();
   return context_.array.get_upload_progress_time();
 }
 

@@ -35,6 +35,7 @@ LogUploader::LogUploader(Runtime& runtime, Membership& membership,
 
 Task<Result<void>> LogUploader::run(Operation operation) {
   while (!is_cancelled_) {
+    if (attempt_.failure_count > 0) count_durable_extents();
     if (rewind()) {
       CO_RETURN_IF_ERROR(co_await membership_.wait_before_retry(operation));
       continue;
@@ -143,6 +144,17 @@ void LogUploader::end_group() {
   if (uploads_.empty()) return;
   uploads_.back().ends_group = true;
   if (uploads_.back().extent->get_outcome()) changed_->notify_all();
+}
+
+void LogUploader::count_durable_extents() {
+  for (std::deque<Upload>* uploads : {&uploads_, &postponed_uploads_}) {
+    for (Upload& upload : *uploads) {
+      if (upload.extent && upload.extent->get_outcome() &&
+          !upload.has_failed() && !std::exchange(upload.is_counted, true)) {
+        attempt_.failure_count = 0;
+      }
+    }
+  }
 }
 
 bool LogUploader::rewind() {

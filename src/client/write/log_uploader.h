@@ -53,6 +53,8 @@ class LogUploader {
     bool ends_group = false;
     // Of its latest write.
     TimePoint send_time{};
+    // It is durable, and has reset the failure count.
+    bool is_counted = false;
 
     bool has_failed() const {
       return extent->get_outcome() && extent->get_outcome()->has_error();
@@ -65,6 +67,8 @@ class LogUploader {
   void pass_boundary();
   // Ends the commit group with the last of `uploads_`, if there is one.
   void end_group();
+  // Resets the failure count if another extent has become durable.
+  void count_durable_extents();
   // Returns to the first failed upload, and postpones the later ones. Returns
   // whether it has found a failure of the current attempt.
   bool rewind();
