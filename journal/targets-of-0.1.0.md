@@ -22,7 +22,7 @@ Ratios are of medians. The best peer is MooseFS with its default settings in eac
 | `playback` beside `farm` | No dropped frame | 0 of 576 | Met |
 | `farm` with a mount paused or the leader killed | After 5 s, a p99 within twice the fault-free one | The slowest frame takes at most 0.98 times that p99 | Met |
 | | No frame over 3 s | 0.83 s at most | Met |
-| Repeated `stat` | From the kernel's cache, within 3 times a local file system | [Kernel cache](../docs/kernel-cache.md#measurements) | Missed by default; met with `kernel_cache = "all"` |
+| Repeated `stat` | From the kernel's cache, within 3 times a local file system | [Kernel cache](past-measurements.md#kernel-cache) | Missed by default; met with `kernel_cache = "all"` |
 | Cold lookups | 300,000/s | [Metadata rates](../docs/metadata-rates.md) | Met |
 | Durable mutations | 100,000/s | [Metadata rates](../docs/metadata-rates.md) | Missed |
 | Ordinary programs | None slower than on the fastest strict peer | [Programs](../docs/programs.md) | Missed |

@@ -157,3 +157,40 @@ A second reader, who wrote none of them, has compared each with its predecessor.
 | `SmallFileReadTest` | The mount renews its cache lease before the listing | As strict: only the set-up has changed |
 | Twelve entries of `mutants.toml` | Nine follow the source, and three are new | Each was applied, and failed an assertion of its test |
 | `link_beside_last_unlink_gives_enoent` | The directory has 300 entries, so that no cached listing answers the lookup | As strict: both versions fail 4 of 4 runs if `refresh_link_count` ignores `was_observed`. Neither fails without `verify_removal`, so the case does not cover that half of the fix |
+
+## Changes for 0.9.0
+
+A model that wrote none of them read each change of an existing test since `c653883d`. It built and ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `deep_rename_aborts_replicas` | It builds trees up to the new limit of depth, and requires the refusal beyond it | As strict for new trees. It no longer reaches its bug, which a deeper tree of an earlier version still could; `RenameIntoDeepTreeHasBoundedKeys` covers that |
+| `deep_path_hides_all_findings` | 18 paths of 1 MiB replace one of 17 MiB | Stricter: they exceed the same 16 MiB, and each must be listed and truncated |
+| `rename_into_quota_stops_leader` | 16 files with 3,000 links at depth 4,000 replace one with 16,000 at 12,000 | As strict: the product and the assertions are the same |
+| `RandomTest`, `DataLossTest` | The model refuses a replacing rename of a file that a dead member had leased. The reports carry the lease's epoch | As strict: each result is still predicted exactly. They follow a changed behaviour, which is below |
+| `test_local_directory_is_never_reachable`, two overlay cases, `snapshot_is_reported_writable`, `buffered_read_is_short_at_damage`, `test_units.py` | Further checks | Stricter |
+| `create_loses_twice_to_symbolic_link` | Returns, rewritten | Stricter than its absence |
+| Ten cases | They lose `OPEN_BUG` | Stricter |
+| `follower_without_array_blocks_election` | `wait-healthy` must fail and name the replica, and the read must be intact | Stricter. Its success was part of the bug |
+| `relayed_leader_cannot_retire_member` | Loses a call of `wait-healthy` | As strict: the result was not checked |
+| `recovery.pml`, two mutants | A further way to commit, and one more mutant | As strict: the same properties hold over more behaviours |
+| `tests/faults`, about 320 cases | They run with standbys or the trash | As strict, by a second search of the unlisted scripts for faults of block servers and reuse of blocks, with the two exceptions below. No fixed bug was put back |
+| `lun_remove_repeats_paused_target`, `paused_servers_double_write_timeout` | They were written for one path, and joined the suite after its default had changed | **Weaker** than their finder's: a failover removes the paused server after 2 s. They need `paths=1` |
+| `readahead_delays_flock_release` | None, but `start_mounts` ignores `layouts.toml`, and always has standbys | **Weaker** since 0.5.0: the standby serves the readahead that should hang. It needs `--paths 1` |
+| The soak | More features, servers and checks. `memory_limit` is 128 MiB instead of 32, and the long-lived block server is no longer paused or stalled | Stricter in its results, and **weaker** for leaks: the tolerance of 10% grows with a mount's memory, and no sampled block server meets those faults |
+| `PlaybackWithPriorityDropsNoFrame` | Four LUNs instead of one | Stricter: it is the default layout |
+| `arenafs-bench` | It reads again after a short count | Right for a read that EIO follows. Slightly weaker: a short count that data follows was reported, and now passes |
+| `race-suppressions.txt` | Suppresses the leak of any thread of `EventLoop` | Slightly **weaker**: it also applies outside a takeover. It hides no data race |
+| `scripts/test.sh`, `test_unidentified_calls.py`, the history harnesses, `LogStoreTest` | One more test with the library; extracted helpers; a changed interface | Stricter or the same |
+| J68 to J82 | Not restored | Unchanged since 0.8.0, as [their entry](relaxed-tests.md) says |
+
+| Promise | Change | Verdict |
+|---|---|---|
+| R1, R17 | A writer of another mount's file waits for about 42 s instead of 6, and a replacing `rename` waits for the file's writer | A cost of two fixes of lost data, J7 and J8 |
+| Dropped data | A replacing `rename` gives EIO for a dead mount's file, also if that is complete | **Weaker**, and written as a promise instead of a known issue |
+| R16 | Writes leave several paused servers after about 12 s, not 3 | **Weaker** in its text, although the system improved: it gave EIO |
+| R20 | `read` can outlast `operation_timeout` | A cost of a fix, and part of the known issue N270 |
+| TK6 | A restart is refused with a submount | A cost of a fix, and the known issue G4 |
+| D22 | A directory lies at most 4,096 levels deep | A new limit, and no promise had an unlimited depth |
+| D5, FC5 | `munmap` before Linux 6.16; 85% beside a slow server | No change: both were admitted before |
+| The library | It delays signal handlers while it attaches | A new, documented difference |
