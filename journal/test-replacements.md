@@ -170,7 +170,7 @@ A model that wrote none of them read each change of an existing test since `c653
 | `RandomTest`, `DataLossTest` | The model refuses a replacing rename of a file that a dead member had leased. The reports carry the lease's epoch | As strict: each result is still predicted exactly. They follow a changed behaviour, which is below |
 | `test_local_directory_is_never_reachable`, two overlay cases, `snapshot_is_reported_writable`, `buffered_read_is_short_at_damage`, `test_units.py` | Further checks | Stricter |
 | `create_loses_twice_to_symbolic_link` | Returns, rewritten | Stricter than its absence |
-| Ten cases | They lose `OPEN_BUG` | Stricter |
+| Eleven cases | They lose `OPEN_BUG` | Stricter |
 | `follower_without_array_blocks_election` | `wait-healthy` must fail and name the replica, and the read must be intact | Stricter. Its success was part of the bug |
 | `relayed_leader_cannot_retire_member` | Loses a call of `wait-healthy` | As strict: the result was not checked |
 | `recovery.pml`, two mutants | A further way to commit, and one more mutant | As strict: the same properties hold over more behaviours |
