@@ -61,12 +61,9 @@ class Client::File {
     if (descriptor_ >= 0) close_descriptor();
   }
 
-  // Makes one read to `buffer_offset` in the client's read buffer, and returns
-  // the buffer up to the end of the result. A read that fails partway returns a
-  // short count, and only the next one gives the error.
-  std::span<const std::byte> read_range(uint64_t offset, size_t size,
-                                        size_t buffer_offset = 0) {
-    std::byte* const data = client_.read_buffer_.data() + buffer_offset;
+  // Returns the result of one read, in the client's read buffer.
+  std::span<const std::byte> read_range(uint64_t offset, size_t size) {
+    std::byte* const data = client_.read_buffer_.data();
     const ssize_t result = stream_ == nullptr
                                ? pread(descriptor_, data, size, offset)
                                : access_stream(offset, [&] {
@@ -74,7 +71,7 @@ class Client::File {
                                  });
     check_result(result, "read");
     client_.counters_.read_byte_count += result;
-    return client_.read_buffer_.first(buffer_offset + result);
+    return client_.read_buffer_.first(result);
   }
 
   // Reads and verifies up to `size` bytes. Returns 0 at end of file.
@@ -82,6 +79,15 @@ class Client::File {
     const std::span<const std::byte> data = read_range(offset, size);
     check_content(count_wrong_bytes(content_id, offset, data), offset);
     return data.size();
+  }
+
+  // Throws for a read that ended at `offset`, `missing_size` bytes early. One
+  // that fails partway returns a short count, and the next one gives the error,
+  // unless the fault has ended. Only an end of file counts as wrong bytes.
+  void check_short_read(uint64_t missing_size, uint64_t offset) {
+    if (missing_size == 0) return;
+    if (read_range(offset, 1).empty()) check_content(missing_size, offset);
+    throw_call_error(EIO, "short read", absolute_path_, mount_index_);
   }
 
   void write_range(uint64_t offset, std::span<const std::byte> data) {
@@ -273,15 +279,11 @@ void Client::verify_file(const FileDescription& file, size_t mount_index) {
 void Client::verify_tiles(const FileDescription& file, size_t tile_count) {
   File input(*this, file.path, mount_index_, O_RDONLY);
   for (size_t index = 0; index < tile_count; ++index) {
-    size_t size = std::min(draw_uniform(kMinTileSize, kMaxTileSize), file.size);
-    uint64_t offset = draw_uniform(0, file.size - size);
-    while (size > 0) {
-      const size_t read_size =
-          input.verify_range(file.content_id, offset, size);
-      if (read_size == 0) input.check_content(size, offset);
-      offset += read_size;
-      size -= read_size;
-    }
+    const size_t size =
+        std::min(draw_uniform(kMinTileSize, kMaxTileSize), file.size);
+    const uint64_t offset = draw_uniform(0, file.size - size);
+    const size_t read_size = input.verify_range(file.content_id, offset, size);
+    input.check_short_read(size - read_size, offset + read_size);
   }
   input.close_file();
 }
@@ -289,12 +291,9 @@ void Client::verify_tiles(const FileDescription& file, size_t tile_count) {
 uint64_t Client::identify_version(const std::string& path, uint64_t size,
                                   const std::atomic<uint64_t>& max_version) {
   File input(*this, path, mount_index_, O_RDONLY);
-  std::span<const std::byte> data;
-  size_t offset = 0;
-  do {
-    offset = data.size();
-    data = input.read_range(offset, size + 1 - offset, offset);
-  } while (data.size() > offset && data.size() < size);
+  const std::span<const std::byte> data = input.read_range(0, size + 1);
+  if (data.size() < size)
+    input.check_short_read(size - data.size(), data.size());
   input.close_file();
   input.check_content(get_distance(data.size(), size), 0);
   uint64_t wrong_byte_count = size;

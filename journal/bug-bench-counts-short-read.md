@@ -6,8 +6,7 @@
 
 **Cause.** A buffered read that fails partway returns a short count, and the next one gives the error. `verify_tiles` and `identify_version` made one read, and counted the rest as missing.
 
-**Fix.** Both read again, as `verify_file` does. An early end of file is still a count of wrong bytes, and an error is still an error.
-[An earlier entry](bug-short-buffered-read.md) rejected this change because it hides the short count. POSIX allows that count, and the cases
-`buffered_read_is_short_at_damage` and `_at_fence` test it directly.
+**Fix.** After a short count, both read once more. An end of file still counts as wrong bytes. Anything else is a failed call, so a run without faults still fails on a short count,
+which [an earlier entry](bug-short-buffered-read.md) did not want hidden.
 
 **Test.** The case `bench_counts_short_read_as_wrong_bytes`, which was expected to fail.
