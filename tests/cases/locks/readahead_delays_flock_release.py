@@ -46,7 +46,7 @@ def kill_block_server(directory):
 
 def run_case():
     """The control kills the same block server, and leaves out the prefetch."""
-    with start_mounts("--size", "1G") as (
+    with start_mounts("--size", "1G", "--paths", "1") as (
         directory,
         mount_a,
         mount_b,
