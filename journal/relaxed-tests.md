@@ -47,9 +47,14 @@ It now has the trash, snapshots, restores from both, takeovers, the library, and
 | Run, on one busy machine | Result |
 |---|---|
 | `random_faults`, 25 minutes, `e7dff18f`: 196 rounds, 24 takeovers, 1,376,078 recorded operations, 27,137 frames, 336 snapshot restores, 405 restores from the trash | Passed, with the checks of leaks and space |
+| `no_faults`, 16 minutes, `d24308d2`: 1,384,881 recorded operations | **Failed** on descriptors only: the medians of two mounts went from about 205 to 215 and 221, and five block servers gained 5 to 8, for a tolerance of 4 |
+
+The likely cause of that growth is the [further bulk connections](../docs/flow-control.md#connections), which a mount opens on demand, and of which 8 servers allow 48.
+That is not confirmed, and the tolerance is unchanged. A run of an hour would show whether the count stops.
 
 - The first version had the library and did not use it: `memory_limit = "32MiB"` had no room for its tables, and it serves only `pread`. The check of `preload.byte_read` showed that.
-- The long-lived block server is no longer paused or stalled. With standbys, a fence would end it, and with it the samples. Those faults go to the other seven.
+- The long-lived block server is no longer paused or stalled. With standbys, a fence would end it, and with it the samples. Those faults go to the other seven, whose resources are not sampled.
+- The memory check allows 10% of a mount that is now larger, so it is less sensitive.
 - Stripes have 4 MiB until the LUNs of a failed server have returned, so the check of striping waits.
 
 ## ThreadSanitizer
@@ -57,4 +62,5 @@ It now has the trash, snapshots, restores from both, takeovers, the library, and
 It had not seen 0.7.0 and 0.8.0. On `e7dff18f`, 222 cluster tests of the histories, faults, takeovers, page leases, the library and snapshots had no report.
 One failed: a daemon did not see its `umount`, probably because another program's mount namespace had a copy. It then passed 8 of 8 runs.
 
-`test_each_fault_twice` found [a race in the leader](bug-unlisted-creators-race.md), and a retired thread that the old daemon does not join before its `_exit` in a takeover. The second is harmless, and suppressed.
+`test_each_fault_twice` found [a race in the leader](bug-unlisted-creators-race.md), and a retired thread that the old daemon does not join before its `_exit` in a takeover. The second is harmless. Its suppression also hides any other
+unjoined thread of an event loop. On `d24308d2`, with the fix, that test passed without a report.
