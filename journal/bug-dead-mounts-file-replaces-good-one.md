@@ -21,8 +21,17 @@ Found by a review of the documents, by a model, as the limit of [an earlier fix]
 
 **Tests.** `dropped_data/file_of_dead_mount_replaces_frame` fails without the fix. `intact_open_file_cannot_replace_frame` has the renames that must succeed. The model of `random_test.cc` and `data_loss_test.cc` cover the rules.
 
-**Cost.** The store cannot tell an idle lease from a loss. After a crash, a file that had been written since its handle's first `fsync` needs `truncate -s +0` before it replaces another one, even if it is complete.
-So does a file whose lease was being acquired at a fence. A rename of a file that another mount is writing waits for that mount: up to about 1.5 s while it runs, and otherwise until it returns or is fenced, which the mass-expiry delay can postpone by 60 s.
+## Regressions
+
+An independent test of that fix, by a model, found three. Their cases are in `dropped_data`.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `synced_file_of_dead_mount_cannot_be_published` | An idle lease was never released, so a crash marked files that had been complete for hours | A mount releases a lease after 5 idle seconds. A write at the file's end, as by a job that resumes, clears the mark |
+| `fenced_waiter_blocks_publication` | A mount that never learned the result of an acquisition had no epoch to report | It reports its generation, which the store records too |
+| `rename_waits_for_held_fence` | The rename waited for a held fence, with the kernel's rename mutex | It gives EIO once the holder's membership lease has expired |
+
+**Cost.** A file that is written less often than every 6 s takes two more mutations per write, and that write waits for one. A rename of a file that another mount is writing waits for that mount: up to about 1.5 s while it runs, and otherwise up to 8 s.
 The directory stays locked on the renaming mount meanwhile. The leader looks up one or two more entries per rename. Rules 8, and new fields in `DataLossRecord`.
 
 ## Open
@@ -30,4 +39,5 @@ The directory stays locked on the renaming mount meanwhile. The leader looks up 
 `mapped_file_of_dead_mount_replaces_frame` shows the first.
 
 - Stores to a mapping take only the exclusive page lease. Marking its holder's files was rejected on paper: a read or an `fchmod` through an `O_RDWR` descriptor takes that lease too, and it ends only after `close` has returned. So a crash would mark closed files.
-- A rewrite of all committed bytes clears the mark, although a dropped tail can be missing. To the store, that is the same as a job that renders the file again.
+- A rewrite of all committed bytes or a write at the end clears the mark, although dropped bytes can be missing. To the store, that is the same as a job that renders the file again or resumes.
+- N433, in `just_synced_file_of_dead_mount_cannot_be_published`: a write under a held lease sends nothing to the store, so a crash before it and one after it leave the same state. Only a round trip per write after an `fsync` could tell them apart.

@@ -9,7 +9,7 @@ Found by a review of the documents, by a model.
 **Fix.** A holder that gets the leader's notices extends the handover for 36 s after its start or its last commit, whatever it waits for. That replaces the two special cases. A silent holder still loses the lease after 6 s.
 So does one whose file is truncated to zero, as by a job's retry on another node: at first that waited 42 s for data that it would erase, and `test_sigterm_commits_the_other_files_after_one_fails` failed.
 
-**Test.** `dropped_data/handover_drops_data_in_short_outage`.
+**Tests.** `dropped_data/handover_drops_data_in_short_outage`. `killed_truncation_drops_accepted_write` is from an independent test of the fix, by a model: a member's later request had inherited the 6 s of its killed truncation.
 
 **Cost.** Another writer of that file waits for up to 42 s instead of 6 s, once for each cut-off mount that gets the lease.
 
@@ -22,3 +22,6 @@ So does one whose file is truncated to zero, as by a job's retry on another node
 | Wait without a bound | One node without a path to the array would stop every writer of a shared log |
 | Keep the data, and commit it after the other write | It would overwrite later data, or move an append that its own mount has read back |
 | Send the data through the store | File data would enter the log, up to 48 MiB per file |
+
+N434, in `readable_truncation_waits_for_cut_off_writer`: a truncation through an `O_RDWR` descriptor first requests the exclusive page lease, and that request does not say that it erases the file. No fix was built.
+Treating each such request as an erasure would bring the loss back for `fallocate` and other sizes.

@@ -9,6 +9,6 @@ Found by an independent test of the limits, by a model.
 **Fix.** When a server answers a read that has waited for a quarter of `operation_timeout`, the mount's other reads of its LUNs get half of that timeout from then, and are not repeated meanwhile.
 Any reply would have been the simpler sign, but a read that hangs among fast ones must still end. A window for reads was rejected on paper: it would move the same wait into the mount.
 
-**Test.** `reads/saturated_array_fails_reads`.
+**Tests.** `reads/saturated_array_fails_reads`. `saturated_array_fails_read_beside_write` is from an independent test of the fix, by a model: a read that a commit had superseded was repeated with its expired deadline.
 
 **Cost.** Such a read can outlast `operation_timeout`, as a write does (N270). SIGKILL ends it.

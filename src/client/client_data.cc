@@ -84,6 +84,9 @@ Task<Result<BufferList>> read_current_data(
     Result<BufferList> committed =
         co_await read_committed_data(client.runtime, *handle, operation, offset,
                                      visible_length, is_interrupted);
+    // That read can have outlasted the deadline in an advancing queue.
+    operation.extend_deadline(client.runtime.get_time() +
+                              client.timers.operation_timeout / 2);
     const bool is_damaged = committed.has_error(ErrorCode::kChecksumMismatch) ||
                             committed.has_error(ErrorCode::kIoError);
     if (is_damaged && !writes.empty()) {

@@ -102,7 +102,9 @@ void set_write_version(const Context& context, InodeId inode_id,
   set_file_flag(inode, FileFlag::kTruncatedSlices, is_truncated);
 }
 
+// A write of the byte at `end_offset` continues the file.
 void record_write(Context& context, InodeId inode_id, InodeRow& inode,
+                  std::optional<uint64_t> end_offset,
                   absl::FunctionRef<void(RangeSet&)> add_written_ranges) {
   const bool is_notified = has_file_flag(inode, FileFlag::kWriterNotified);
   const bool lacked_space = has_file_flag(inode, FileFlag::kLackedSpace);
@@ -120,9 +122,12 @@ void record_write(Context& context, InodeId inode_id, InodeRow& inode,
                               context.rules_version >= 8
                                   ? kMaxLostRangeCount
                                   : kMaxUnwrittenRangeCountBeforeRules8);
-  // The whole file has been written again.
-  if (!written.empty() && (unwritten.empty() || unwritten[0] >= inode.size))
+  const bool is_rewritten =
+      !written.empty() && (unwritten.empty() || unwritten[0] >= inode.size);
+  if (is_rewritten || (end_offset && written.contains(*end_offset, 1))) {
     record.clear_unreported_lease_epochs();
+    record.clear_unreported_generations();
+  }
   store_record(context, inode_id, record);
   if (record.missing_ranges().empty()) return;
   set_file_flag(inode, FileFlag::kDataLoss, true);
@@ -147,13 +152,15 @@ RangeSet list_missing_ranges(const proto::DataLossRecord& record,
   return ranges;
 }
 
-void add_unreported_lease(proto::DataLossRecord& record, LeaseEpoch epoch) {
-  auto& epochs = *record.mutable_unreported_lease_epochs();
-  if (epochs.size() < kMaxUnreportedLeaseCount) {
-    epochs.Add(to_integer(epoch));
+void add_unreported_lease(proto::DataLossRecord& record,
+                          const WriteLeaseRow& lease) {
+  if (record.unreported_lease_epochs_size() < kMaxUnreportedLeaseCount) {
+    record.add_unreported_lease_epochs(to_integer(lease.epoch));
+    record.add_unreported_generations(to_integer(lease.generation));
   } else {
-    // No report has this epoch, so only a repair removes it.
-    epochs[0] = kMaxUint64;
+    // No report has these values, so only a repair removes them.
+    record.set_unreported_lease_epochs(0, kMaxUint64);
+    record.set_unreported_generations(0, kMaxUint64);
   }
 }
 
@@ -170,10 +177,10 @@ void record_resize(Context& context, InodeId inode_id, InodeRow& inode) {
 }
 
 void record_commit(Context& context, const proto::Commit& commit,
-                   InodeRow& inode) {
+                   uint64_t previous_size, InodeRow& inode) {
   const InodeId inode_id{commit.inode_id()};
   if (commit.has_append()) context.state.data_losses.erase_row(inode_id);
-  record_write(context, inode_id, inode, [&](RangeSet& ranges) {
+  record_write(context, inode_id, inode, previous_size, [&](RangeSet& ranges) {
     // The program can have changed only one byte of each page.
     if (commit.has_writeback()) return;
     for (const proto::Slice& slice : commit.slices()) {
@@ -186,13 +193,13 @@ void record_commit(Context& context, const proto::Commit& commit,
 void record_copy(Context& context, const proto::CopyRange& copy,
                  uint64_t copied_length, InodeRow& inode) {
   record_write(context, InodeId{copy.target_id()}, inode,
-               [&](RangeSet& ranges) {
+               /*end_offset=*/std::nullopt, [&](RangeSet& ranges) {
                  ranges.insert(copy.target_offset(), copied_length);
                });
 }
 
 void track_later_writes(Context& context, InodeId inode_id,
-                        LeaseEpoch unreported_epoch) {
+                        const WriteLeaseRow* unreported_lease) {
   const InodeRow* inode = context.state.inodes.find_row(inode_id);
   if (context.rules_version < 7 || inode == nullptr || !S_ISREG(inode->mode))
     return;
@@ -202,34 +209,46 @@ void track_later_writes(Context& context, InodeId inode_id,
   record.clear_unwritten_offsets();
   record.add_unwritten_offsets(0);
   record.add_unwritten_offsets(kMaxFileSize);
-  if (context.rules_version >= 8 && unreported_epoch != LeaseEpoch{})
-    add_unreported_lease(record, unreported_epoch);
+  if (context.rules_version >= 8 && unreported_lease != nullptr)
+    add_unreported_lease(record, *unreported_lease);
   store_record(context, inode_id, record);
 }
 
 void revoke_write_lease(Context& context, InodeId inode_id) {
-  const LeaseEpoch epoch = context.state.write_leases.get_row(inode_id).epoch;
+  const WriteLeaseRow lease = context.state.write_leases.get_row(inode_id);
   release_write_lease(context, inode_id);
-  track_later_writes(context, inode_id, epoch);
+  track_later_writes(context, inode_id, &lease);
 }
 
-void record_lease_report(Context& context, InodeId inode_id, LeaseEpoch epoch) {
+void record_lease_report(Context& context,
+                         const proto::ReportDataLoss& report) {
   const State& state = context.state;
-  const WriteLeaseRow* lease = state.write_leases.find_row(inode_id);
-  // A member can rejoin before its fenced generation is released.
-  if (lease != nullptr && lease->epoch == epoch &&
-      (lease->generation == context.sender ||
-       (context.rules_version >= 8 &&
+  const InodeId inode_id{report.inode_id()};
+  if (const WriteLeaseRow* lease = state.write_leases.find_row(inode_id)) {
+    const bool has_epoch = to_integer(lease->epoch) == report.lease_epoch();
+    // A member can rejoin before its fenced generation is released. Its live
+    // one can have acquired the lease again.
+    const bool is_of_fenced_generation =
+        context.rules_version >= 8 &&
+        (has_epoch ||
+         to_integer(lease->generation) == report.holder_generation()) &&
         state.members.get_row(lease->generation).name ==
-            state.members.get_row(context.sender).name))) {
-    release_write_lease(context, inode_id);
+            state.members.get_row(context.sender).name;
+    if (lease->generation == context.sender ? has_epoch
+                                            : is_of_fenced_generation)
+      release_write_lease(context, inode_id);
   }
   proto::DataLossRecord record = load_record(state, inode_id);
   auto& epochs = *record.mutable_unreported_lease_epochs();
-  const auto entry = std::find(epochs.begin(), epochs.end(), to_integer(epoch));
-  if (entry == epochs.end()) return;
-  epochs.erase(entry);
-  store_record(context, inode_id, record);
+  auto& generations = *record.mutable_unreported_generations();
+  for (int index = 0; index < epochs.size(); ++index) {
+    if (epochs[index] != report.lease_epoch() &&
+        generations[index] != report.holder_generation())
+      continue;
+    epochs.erase(epochs.begin() + index);
+    generations.erase(generations.begin() + index);
+    return store_record(context, inode_id, record);
+  }
 }
 
 void record_data_loss(Context& context, const proto::ReportDataLoss& report) {
@@ -283,6 +302,8 @@ bool is_valid_loss_record(const std::string& row) {
   return record.ParseFromString(row) && is_sorted(record.missing_ranges()) &&
          is_sorted(record.unwritten_ranges()) &&
          record.unwritten_offsets_size() % 2 == 0 &&
+         record.unreported_lease_epochs_size() ==
+             record.unreported_generations_size() &&
          is_sorted(convert_to_ranges(record.unwritten_offsets()));
 }
 

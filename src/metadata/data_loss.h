@@ -19,19 +19,19 @@ namespace arenafs::metadata {
 // and clears the mark if the change repairs the file.
 void record_resize(Context& context, InodeId inode_id, InodeRow& inode);
 void record_commit(Context& context, const proto::Commit& commit,
-                   InodeRow& inode);
+                   uint64_t previous_size, InodeRow& inode);
 void record_copy(Context& context, const proto::CopyRange& copy,
                  uint64_t copied_length, InodeRow& inode);
 
 // Follows the end of an exclusive page lease, or of the write lease
-// `unreported_epoch`, whose holder may have uncommitted data.
+// `unreported_lease`, whose holder may have uncommitted data.
 void track_later_writes(Context& context, InodeId inode_id,
-                        LeaseEpoch unreported_epoch = {});
+                        const WriteLeaseRow* unreported_lease = nullptr);
 // Ends the file's write lease, whose holder may have uncommitted data.
 void revoke_write_lease(Context& context, InodeId inode_id);
-// The sender has ended its write lease `epoch`, and reports what it has
+// The sender has ended the write lease of `report`, and reports what it has
 // dropped. Releases that lease.
-void record_lease_report(Context& context, InodeId inode_id, LeaseEpoch epoch);
+void record_lease_report(Context& context, const proto::ReportDataLoss& report);
 
 // Requires a regular file, and valid `report.dropped_ranges`.
 void record_data_loss(Context& context, const proto::ReportDataLoss& report);

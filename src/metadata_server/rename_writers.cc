@@ -37,11 +37,11 @@ std::vector<InodeId> list_leased_replacements(const LeaderTerm& term,
   return inode_ids;
 }
 
-Task<void> wait_for_rename_writers(LeaderTerm& term, proto::Mutation& request,
+Task<bool> wait_for_rename_writers(LeaderTerm& term, proto::Mutation& request,
                                    TimePoint deadline) {
   const std::vector<InodeId> inode_ids =
       list_leased_replacements(term, request);
-  if (inode_ids.empty()) co_return;
+  if (inode_ids.empty()) co_return false;
   COUNT_EVENT("metadata_server.rename_delayed");
   const TimePoint start_time = term.runtime.get_time();
   const auto has_silent_writer = [&](InodeId inode_id) {
@@ -54,10 +54,16 @@ Task<void> wait_for_rename_writers(LeaderTerm& term, proto::Mutation& request,
          std::ranges::any_of(inode_ids, has_silent_writer)) {
     if (term.runtime.get_time() >= deadline) {
       request.set_has_silent_writer(true);
-      break;
+      co_return std::ranges::any_of(inode_ids, [&](InodeId inode_id) {
+        return has_silent_writer(inode_id) &&
+               term.fences.is_expired(
+                   term.state.find_write_lease(inode_id)->generation,
+                   term.runtime.get_time());
+      });
     }
     co_await term.runtime.sleep_for(kRenewalPollInterval);
   }
+  co_return false;
 }
 
 }  // namespace arenafs::metadata_server

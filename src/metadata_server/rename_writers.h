@@ -21,7 +21,8 @@ std::vector<InodeId> list_leased_replacements(const LeaderTerm& term,
 
 // Waits until each of those leases has ended, or its holder has renewed its
 // membership. Sets `request.has_silent_writer` at `deadline`. Revokes no lease.
-Task<void> wait_for_rename_writers(LeaderTerm& term, proto::Mutation& request,
+// Returns whether the membership lease of such a holder has expired by then.
+Task<bool> wait_for_rename_writers(LeaderTerm& term, proto::Mutation& request,
                                    TimePoint deadline);
 
 }  // namespace arenafs::metadata_server

@@ -26,6 +26,7 @@ void WriteLeaseQueue::add_request(InodeId inode_id, Generation generation,
                          .may_revoke = may_revoke});
   } else {
     position->may_revoke |= may_revoke;
+    position->erases_data = false;
     ++position->request_count;
   }
 }

@@ -42,7 +42,7 @@ class WriteLeaseQueue {
                       TimePoint now);
   // These require a request of the member for the inode.
   bool is_first(InodeId inode_id, Generation generation) const;
-  // The member waits to truncate the file to zero.
+  // The member's latest request truncates the file to zero.
   void record_erasure(InodeId inode_id, Generation generation);
   // Once the member's position is `delay` old, it may revoke. Returns whether
   // it is.

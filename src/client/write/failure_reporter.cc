@@ -16,6 +16,7 @@ bool merge_reports(const proto::ReportDataLoss& report,
       report.lease_epoch() != queued.lease_epoch() ||
       report.lacked_space() != queued.lacked_space() ||
       report.is_intact() != queued.is_intact() ||
+      report.holder_generation() != queued.holder_generation() ||
       report.dropped_ranges_size() + queued.dropped_ranges_size() >
           kMaxLostRangeCount) {
     return false;
@@ -81,6 +82,15 @@ void FailureReporter::report_intact_file(InodeId inode_id, LeaseEpoch epoch) {
   proto::ReportDataLoss report;
   report.set_inode_id(to_integer(inode_id));
   report.set_lease_epoch(to_integer(epoch));
+  report.set_is_intact(true);
+  report_data_loss(report);
+}
+
+void FailureReporter::report_unknown_lease(InodeId inode_id,
+                                           Generation generation) {
+  proto::ReportDataLoss report;
+  report.set_inode_id(to_integer(inode_id));
+  report.set_holder_generation(to_integer(generation));
   report.set_is_intact(true);
   report_data_loss(report);
 }

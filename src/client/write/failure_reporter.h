@@ -26,6 +26,8 @@ class FailureReporter {
   void report_data_loss(const proto::ReportDataLoss& report);
   // Such a report for a write lease that has failed without uncommitted data.
   void report_intact_file(InodeId inode_id, LeaseEpoch epoch);
+  // The same for a lease that `generation` may have acquired without a reply.
+  void report_unknown_lease(InodeId inode_id, Generation generation);
   bool has_loss_reports(InodeId inode_id) const {
     return loss_reports_.contains(inode_id);
   }

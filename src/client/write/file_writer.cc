@@ -20,6 +20,8 @@ constexpr uint64_t kMaxPendingSize = 3 * kMaxExtentDataLength;
 // Leaves room in one commit for the slices that extent boundaries add.
 constexpr size_t kMaxPendingSegmentCount = kMaxCommitSliceCount / 2;
 constexpr Duration kLeaseRetryDelay = 1ms;
+// After a crash, the store must take each leased file for incomplete.
+constexpr Duration kIdleLeaseTimeout = 5s;
 constexpr Duration kStallPollInterval = 50ms;
 // Allows an upload to leave a full LUN and a silent one.
 constexpr Duration kBlockedUploadTimeout = 5s;
@@ -320,6 +322,8 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
     adopt_lease(result.get_value());
     if (!keeps_lease) request_commit(/*release=*/true);
   }
+  if (mutation.set_attributes().acquire_write_lease())
+    report_unknown_lease(operation);
   co_return std::move(result);
 }
 
@@ -522,6 +526,8 @@ Task<Result<void>> FileWriter::request_lease(Operation& operation) {
   if (reply.has_error(ErrorCode::kWouldBlock)) {
     context_.membership.extend_lease_wait(operation);
     lease_wait_deadline_ = operation.deadline;
+  } else {
+    report_unknown_lease(operation);
   }
   if (reply.has_error()) co_return reply.get_error();
   const proto::MutationResult& result = reply.get_value();
@@ -532,6 +538,11 @@ Task<Result<void>> FileWriter::request_lease(Operation& operation) {
   }
   adopt_lease(result);
   co_return {};
+}
+
+void FileWriter::report_unknown_lease(const Operation& operation) {
+  if (!lease_ && context_.membership.check_operation(operation).has_error())
+    context_.failures.report_unknown_lease(inode_id_, operation.generation);
 }
 
 bool FileWriter::can_append() const {
@@ -734,7 +745,20 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     const bool release = lease->is_release_requested && !is_locked_ &&
                          end == lease->log.get_end();
     if (commit.slices().empty() && !release) {
-      co_await changed_->wait(std::min(lease->seal_deadline, release_deadline));
+      const auto is_idle = [&] {
+        return lease_ == lease && lease->log.empty() && !is_locked_;
+      };
+      const TimePoint idle_deadline =
+          is_idle() ? context_.runtime.get_time() + kIdleLeaseTimeout
+                    : kNoDeadline;
+      const TimePoint deadline =
+          std::min({lease->seal_deadline, release_deadline, idle_deadline});
+      const bool is_notified = co_await changed_->wait(deadline);
+      if (!is_notified && is_idle() &&
+          context_.runtime.get_time() >= idle_deadline) {
+        COUNT_EVENT("client.idle_lease_released");
+        request_commit(/*release=*/true);
+      }
       continue;
     }
     lease->sent_position = release ? end + 1 : end;

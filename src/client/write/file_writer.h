@@ -141,6 +141,9 @@ class FileWriter {
   Task<Result<void>> acquire_lease_for_write(Operation& operation);
   // kWouldBlock if another member still holds the lease after one request.
   Task<Result<void>> request_lease(Operation& operation);
+  // Follows a request that can have acquired the lease, if it was not adopted.
+  // A fence would otherwise mark the file as incomplete.
+  void report_unknown_lease(const Operation& operation);
   // Whether a write would be accepted without waiting.
   bool can_append() const;
   Task<Result<void>> wait_for_memory(Operation& operation, Lease& lease);

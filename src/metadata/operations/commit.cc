@@ -128,7 +128,8 @@ Result<void> change_file(Context& context, const InodeRow* inode,
   const InodeId inode_id{request.inode_id()};
   ASSIGN_OR_RETURN(const Time modification_time,
                    parse_time(request.modification_time()));
-  const uint64_t file_size = std::max(inode->size, request.minimum_size());
+  const uint64_t previous_size = inode->size;
+  const uint64_t file_size = std::max(previous_size, request.minimum_size());
   ASSIGN_OR_RETURN(const ExtentList extents,
                    collect_extents(context, request, stored_extent));
 
@@ -146,7 +147,7 @@ Result<void> change_file(Context& context, const InodeRow* inode,
     if (!precedes_time_update(context.state, inode_id, modification_time)) {
       row.modification_time = modification_time;
     }
-    record_commit(context, request, row);
+    record_commit(context, request, previous_size, row);
     if (request.clear_privileges()) row.mode = clear_privilege_bits(row.mode);
     erase_file_capabilities(context.state, inode_id, row);
   }

@@ -30,7 +30,7 @@ MutationOutcome apply_report_data_loss(Context& context,
   }
   for (const proto::Range& range : request.dropped_ranges())
     RETURN_IF_ERROR(check_file_range(range.address(), range.length()));
-  record_lease_report(context, inode_id, LeaseEpoch{request.lease_epoch()});
+  record_lease_report(context, request);
   if (!request.is_intact()) record_data_loss(context, request);
   return proto::MutationResult();
 }

@@ -94,11 +94,20 @@ class RandomTest : public SeededStateTest {
     const uint64_t offset = draw_integer(kMaxOffset);
     const proto::Slice slice =
         make_slice(offset, 1 + draw_integer(100), address);
-    ASSERT_EQ(commit_slices(file, offset + slice.length(), {slice}), kSuccess);
+    // Only a commit with a time is a write that can repair the file.
+    auto mutation = parse_message<proto::Mutation>(
+        "commit {inode_id: $ lease_epoch: $ minimum_size: $ "
+        "modification_time {}}",
+        file.inode_id, file.lease_epoch, offset + slice.length());
+    *mutation.mutable_commit()->add_slices() = slice;
+    ASSERT_EQ(apply_mutation(mutation), kSuccess);
     std::vector<ByteOrigin> data;
     for (uint64_t index = 0; index < slice.length(); ++index) {
       data.emplace_back(slice.extent().nonce(), index);
     }
+    if (offset <= inode.bytes.size() &&
+        inode.bytes.size() < offset + data.size())
+      inode.rewritten_offsets.reset();
     inode.write_bytes(offset, data);
   }
 

@@ -260,12 +260,21 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
   const bool needs_space =
       request.has_acquire_grant() && !request.acquire_grant().is_prefetch();
   co_await wait_for_earlier_writes(term, request);
+  bool has_expired_writer = false;
   if (request.has_rename())
-    co_await wait_for_rename_writers(term, request, deadline);
+    has_expired_writer =
+        co_await wait_for_rename_writers(term, request, deadline);
   std::vector<InodeId> entering_ids = list_entering_inodes(term, request);
   CO_ASSIGN_OR_RETURN(
       AppliedCommand applied,
       co_await execute_mutation(term, ticket, request, deadline));
+  // Its fence can be held for a minute, and the rename holds the kernel's
+  // locks.
+  if (has_expired_writer && applied.result.has_error(ErrorCode::kWouldBlock)) {
+    applied.result =
+        make_error(ErrorCode::kStaleWriteLease,
+                   "the file may lack data that a silent mount had accepted");
+  }
   if (needs_space) {
     co_await resolve_grant_refusal(term, generation,
                                    metadata::make_lun_set(excluded_lun_ids),

@@ -18,26 +18,32 @@ def run_case() -> None:
         network = cluster.insert_proxies([0])
         root, other_root = cluster.get_mount_paths()
         job = FileAgent(cluster)
-        descriptors = {}
-        for name in ("running", "paused", "cut", "fenced"):
-            descriptors[name] = job.create_file(root / name, "first", KIB)
+
+        def create_leased_file(name: str) -> int:
+            descriptor = job.create_file(root / name, "first", KIB)
             # Only the first fsync releases the lease.
-            job.run_call("write_data", descriptors[name], "second", KIB)
-            job.run_call("fsync", descriptors[name])
+            job.run_call("write_data", descriptor, "second", KIB)
+            job.run_call("fsync", descriptor)
+            return descriptor
+
+        create_leased_file("running")
         assert_correct(can_replace_frame(other_root / "running"))
 
+        descriptor = create_leased_file("cut")
         network.array.set_policy(HOLD)
-        job.run_call("write_data", descriptors["cut"], "third", KIB)
+        job.run_call("write_data", descriptor, "third", KIB)
         assert_correct(can_replace_frame(other_root / "cut"))
         network.array.set_policy(FORWARD)
-        job.run_call("close", descriptors["cut"])
+        job.run_call("close", descriptor)
         assert_correct(os.stat(other_root / "frame").st_size == 3 * KIB)
 
+        create_leased_file("paused")
         with cluster.pause_processes("mount-0"):
             is_replaced = pool.submit(can_replace_frame, other_root / "paused")
             time.sleep(2)
         assert_correct(is_replaced.result())
 
+        create_leased_file("fenced")
         cluster.run_command("fence", "mount-0")
         cluster.wait_until_writable(0)
         wait_until(lambda: can_replace_frame(other_root / "fenced"), "mount-0 has reported")

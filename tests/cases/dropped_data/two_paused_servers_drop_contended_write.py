@@ -15,7 +15,7 @@ DATA = b"frame" * 1000
 
 
 def run_case() -> None:
-    with start_cluster(mounts=2, size="2G", block_servers=12) as cluster:
+    with start_cluster(mounts=2, size="2G", block_servers=12, paths=1) as cluster:
         path, other_path = (mount / "log" for mount in cluster.get_mount_paths())
         path.touch()
         # Started first, because exec would close the writer's descriptor and so commit its data.

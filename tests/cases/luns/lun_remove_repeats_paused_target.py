@@ -13,7 +13,7 @@ DATA = b"frame" * 1000
 
 
 def run_case() -> None:
-    with start_cluster(mounts=4, size="4G", arena_size="16M", block_servers=3) as cluster:
+    with start_cluster(mounts=4, size="4G", arena_size="16M", block_servers=3, paths=1) as cluster:
         path = cluster.get_mount_path(0) / "frame"
         with contextlib.nullcontext() if IS_CONTROL else cluster.pause_processes("block-2"):
             path.write_bytes(DATA)

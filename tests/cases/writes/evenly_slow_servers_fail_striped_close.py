@@ -32,7 +32,7 @@ def try_write(path: Path) -> bool:
 
 def run_case() -> None:
     with start_cluster(mounts=2, size="4G", arena_size="32M",
-                       block_servers=SERVER_COUNT) as cluster:
+                       block_servers=SERVER_COUNT, paths=1) as cluster:
         cluster.enable_disk_limits()
         names = cluster.get_names("block-")
         for name in names:

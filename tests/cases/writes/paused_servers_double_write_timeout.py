@@ -14,7 +14,7 @@ DATA = b"frame" * 1000
 
 
 def run_case() -> None:
-    with start_cluster(mounts=1, size="2G", block_servers=SERVER_COUNT) as cluster:
+    with start_cluster(mounts=1, size="2G", block_servers=SERVER_COUNT, paths=1) as cluster:
         path = cluster.get_mount_path(0) / "frame"
         # The first grants of an empty volume are on these servers.
         with cluster.pause_processes(*(f"block-{index}" for index in range(PAUSED_COUNT))):
