@@ -7,13 +7,13 @@ an extent also ended at 16 MiB, and up to 1 MiB after a seal. Stripes of 1 MiB w
 
 **Fix.** `LogUploader` commits groups of extents. A group ends at a seal, or at the last end of a write within 16 MiB, and the extent is cut there.
 
-**Second fix.** That fix cut a group whenever a grant took 0.2 s, so a slow store or an election still split writes. The cut now also needs a recall of the grants during
-that wait, which the leader sends only when it has none to give. `StripingTest.WriteIsCommittedWholeWhileGrantsArriveSlowly` shows it.
+**Withdrawn attempt.** The cut also needed a recall of the grants, so that a slow store alone could not split a write. But the simulation showed no split without that condition either,
+in 24 combinations of latencies up to 200 ms and of one or two servers, and a full array recalls the grants anyway.
 
 ## Open
 
 `writes/full_array_commits_part_of_write` shows the rest. An arena has one grant at a time, and a commit needs the grants of its extents open, so a write that needs two grants of one arena cannot be one commit.
-Uncommitted extents keep their grants open, and count as unused space. So a mount that has waited 0.2 s for a grant, and got a recall, commits what it has:
+Uncommitted extents keep their grants open, and count as unused space. So a mount that has waited 0.2 s for a grant commits what it has:
 otherwise a full array could never answer ENOSPC, and members that take turns with one arena would wait for each other. Dropping the partial write instead
 does not help when the grant is shorter than the write.
 

@@ -171,14 +171,5 @@ TEST_F(StripingTest, WriteThatNeedsSeveralGrantsIsCommittedWhole) {
     EXPECT_EQ(size % kWriteSize, 0);
 }
 
-TEST_F(StripingTest, WriteIsCommittedWholeWhileGrantsArriveSlowly) {
-  constexpr uint64_t kWriteSize = 900 * kKiB;
-  start_cluster(/*server_count=*/2, /*arena_size=*/kMiB);
-  auto& network = scenario_->simulation.get_network();
-  network.set_extra_latency(get_writer().name, 150ms);
-  for (const uint64_t size : observe_sizes(8, kWriteSize))
-    EXPECT_EQ(size % kWriteSize, 0);
-}
-
 }  // namespace
 }  // namespace arenafs

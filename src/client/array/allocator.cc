@@ -165,7 +165,7 @@ bool Allocator::is_congested() const {
 }
 
 bool Allocator::is_shortage_prolonged() const {
-  return is_in_shortage_ && recall_time_ >= shortage_start_time_ &&
+  return is_in_shortage_ &&
          runtime_.get_time() - shortage_start_time_ >= kProlongedShortage;
 }
 
@@ -195,8 +195,7 @@ Allocator::Reservation Allocator::reserve_extent(uint64_t length) {
 
 void Allocator::retire_grants() {
   for (const auto& grant : grants_) grant->is_retired = true;
-  recall_time_ = runtime_.get_time();
-  next_prefetch_time_ = recall_time_ + kPrefetchBackoff;
+  next_prefetch_time_ = runtime_.get_time() + kPrefetchBackoff;
   grant_idle_.notify_all();
   space_changed_.notify_all();
 }

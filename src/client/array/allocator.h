@@ -58,8 +58,7 @@ class Allocator {
   bool has_space() const;
   // A shortage is a series of acquisitions that ends with a grant or a refusal.
   uint64_t get_shortage_count() const { return shortage_count_; }
-  // Whether the current shortage has lasted longer than an acquisition does,
-  // and the leader has recalled the grants during it.
+  // Whether the current shortage has lasted longer than an acquisition does.
   bool is_shortage_prolonged() const;
   // Waits for one attempt to acquire a grant, which need not bring space.
   // kNoSpace if the array was full in a shortage after the first
@@ -153,7 +152,6 @@ class Allocator {
   uint64_t shortage_count_ = 0;
   bool is_in_shortage_ = false;
   TimePoint shortage_start_time_;
-  TimePoint recall_time_ = TimePoint::min();
   // The value of `shortage_count_` when the array was last found full.
   uint64_t refused_shortage_count_ = 0;
   Condition space_changed_{runtime_};
