@@ -14,7 +14,7 @@
 namespace arenafs::metadata {
 namespace {
 
-constexpr uint32_t kSnapshotVersion = 10;
+constexpr uint32_t kSnapshotVersion = 11;
 constexpr uint32_t kMinSnapshotVersion = 3;
 // Earlier versions have only these first tables of for_each_table().
 constexpr size_t kVersion4TableCount = 24;
