@@ -23,8 +23,13 @@ void CallTracker::Call::record_progress() {
   for (auto call = position_; call != tracker_->calls_.end(); ++call) {
     call->progress_time = now;
   }
-  for (auto& [lun_id, probe] : tracker_->probes_) {
-    if (position_->start_time <= probe.start_time) probe.progress_time = now;
+  tracker_->advance_probes(position_->start_time);
+}
+
+void CallTracker::advance_probes(TimePoint transfer_start_time) {
+  const TimePoint now = scheduler_.get_time();
+  for (auto& [lun_id, probe] : probes_) {
+    if (transfer_start_time <= probe.start_time) probe.progress_time = now;
   }
 }
 

@@ -56,6 +56,9 @@ class CallTracker {
   // A probe advances like a call, but is no load. Each LUN has at most one.
   void start_probe(LunId lun_id);
   void end_probe(LunId lun_id) { probes_.erase(lun_id); }
+  // Records a completed transfer. A call can consist of several, of which only
+  // the first precedes a probe in the device's queue.
+  void advance_probes(TimePoint transfer_start_time);
   // Returns for how long the running probe, if any, has not advanced.
   Duration get_probe_idle_duration(LunId lun_id) const;
 

@@ -1,4 +1,7 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/counter.h"
+#include "block_server/data/disk.h"
 #include "block_server/test_cluster.h"
 
 namespace arenafs::block {
@@ -117,6 +120,42 @@ TEST(DataPathTest, FailedSyncIsNeverRetriedIntoSuccess) {
   cluster.disk.get_options().sync_error_probability = 0;
   EXPECT_TRUE(cluster.wait_for_confirmation(index));
   EXPECT_THAT(cluster.flush_lun(grant), fails_after_sync);
+}
+
+TEST(DataPathTest, J53LunWithoutFenceMethodStaysReadOnlyAfterAFailedSync) {
+  TestCluster cluster;
+  const proto::Grant grant = cluster.start_with_grant();
+  ASSERT_THAT(cluster.write_block(grant, 0, 'a'), Succeeds());
+  cluster.disk.get_options().sync_error_probability = 1;
+  ASSERT_TRUE(cluster.flush_lun(grant).has_error());
+  cluster.disk.get_options().sync_error_probability = 0;
+  cluster.simulation.advance_clock(60s);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(cluster.write_block(grant, kBlockSize, 'b'), Succeeds()),
+      "read-only");
+}
+
+TEST(DataPathTest, EachReadOfARequestAdvancesTheProbesBehindIt) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.run_format(0), Succeeds());
+  SimulatedProcess& process = cluster.simulation.start_process("block");
+  CallTracker calls(process);
+  Disk disk(process, calls, cluster.get_lun_config(0), /*max_call_count=*/8);
+  ASSERT_THAT(cluster.simulation.run_task(process, disk.open()), Succeeds());
+  cluster.disk.get_options().min_latency = 2s;
+  cluster.disk.get_options().max_latency = 2s;
+  const Buffer buffer = Buffer::allocate(kBlockSize);
+  calls.start_probe(LunId{0});
+  cluster.simulation.advance_clock(1s);
+  const auto read = cluster.simulation.start_task(
+      process, disk.read(kArenaAddress, buffer.get_span()));
+  cluster.simulation.advance_clock(1s);
+  calls.start_probe(LunId{1});
+  cluster.simulation.advance_clock(1500ms);
+  ASSERT_TRUE(read->has_value());
+  EXPECT_LT(calls.get_probe_idle_duration(LunId{1}), 1s);
+  // The read has overtaken this one.
+  EXPECT_GE(calls.get_probe_idle_duration(LunId{0}), 3500ms);
 }
 
 TEST(DataPathTest, TruncatedLunServesTheRestAndDoesNotGrow) {

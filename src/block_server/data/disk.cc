@@ -177,7 +177,9 @@ Task<Result<void>> Disk::check_bounds(uint64_t offset, uint64_t length) {
 Task<Result<void>> Disk::read(uint64_t offset, MutableByteSpan destination) {
   CO_RETURN_IF_ERROR(co_await check_bounds(offset, destination.size()));
   // A slow read does not lower the concurrency: it can be one marginal sector.
+  const TimePoint start_time = runtime_.get_time();
   Result<void> result = co_await file_->read(offset, destination);
+  if (!result.has_error()) calls_.advance_probes(start_time);
   // One bad sector fails its whole folio of the page cache, of up to 2 MiB.
   if (result.has_error() && direct_file_ && !config_.direct_io) {
     result = co_await direct_file_->read(offset, destination);
@@ -211,7 +213,10 @@ Task<Error> Disk::classify_read_error(Error error) {
 Task<std::unique_ptr<PinnedBytes>> Disk::pin(uint64_t offset, uint64_t length) {
   constexpr uint64_t kMinPinnedLength = 32 * kKiB;
   if (config_.direct_io || length < kMinPinnedLength) co_return nullptr;
-  co_return co_await file_->pin(offset, length);
+  const TimePoint start_time = runtime_.get_time();
+  std::unique_ptr<PinnedBytes> bytes = co_await file_->pin(offset, length);
+  if (bytes) calls_.advance_probes(start_time);
+  co_return std::move(bytes);
 }
 
 Task<Result<void>> Disk::write(uint64_t offset, ByteSpan source) {
