@@ -18,7 +18,7 @@ Found by an independent test of the assumptions about outside interfaces, by a m
 - **Only look for `Already OFF` in the agent's output.** Scripts and agents in C print other text. It remains as a second check, for a suspension between the two runs.
 - **The first draft had no exchange of proofs.** With three servers, two new owners fence one host, and the second always finds it off. The heartbeats now carry the ended boots through the leader. Committing them would close no gap: the proof is lost in either design if its server dies before it has sent it.
 - **Wait for the direct writes of NFS with a buffered read,** which Linux serializes behind them. That is an internal detail of the kernel. Rejected.
-- **Refuse arrays without persistent reservations.** Linux's NVMe target, the only one tested, would be refused. Such an array still accepts every write between its restart and a server's next check.
+- **Refuse arrays without persistent reservations.** Linux's NVMe target, the only one tested, would be refused. Such an array still accepts every write between its restart and a server's next check. [Since 0.9.0](bug-array-without-persistence.md), an array that rejects persistence is refused.
 
 ## What the first fix broke
 

@@ -25,9 +25,8 @@ class NvmePath final : public ReservationPath {
 
   Result<void> register_key(uint64_t key) override {
     constexpr uint32_t kPersistThroughPowerLoss = 3U << 30;
-    Result<void> result = register_or_replace(key, kPersistThroughPowerLoss);
-    if (!result.has_error(ErrorCode::kNotSupported)) return result;
-    return register_or_replace(key, /*flags=*/0);
+    return explain_missing_persistence(
+        register_or_replace(key, kPersistThroughPowerLoss));
   }
 
   Result<void> reserve_lun(uint64_t key) override {

@@ -1,5 +1,6 @@
 #include "lun_fence/reservation_fencer.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
@@ -166,6 +167,40 @@ TEST_P(ReservationFencerTest, EarlierKeyOfSameProcessNeedsNoReset) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Methods, ReservationFencerTest, testing::Bool());
+
+// Each test states the correct result of a known issue, and expects a failure.
+class FenceLimitTest : public ReservationFencerTest {};
+
+TEST_P(FenceLimitTest, J3ReplacedNvmeKeyKeepsItsWrites) {
+  array_.can_reset = false;
+  MockServer successor(array_, "a", "host-a");
+  ASSERT_FALSE(successor.register_writer().has_error());
+  ASSERT_FALSE(successor.fence_writer(old_owner_.get_identity()).has_error());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(array_.keys_with_pending_writes.empty()),
+                          "keys_with_pending_writes");
+}
+
+TEST_P(FenceLimitTest, J46NvmeFenceOfAnAbsentKeyFails) {
+  array_.can_reset = false;
+  MockServer first_fencer(array_, "c", "host-c");
+  ASSERT_FALSE(first_fencer.register_writer().has_error());
+  ASSERT_FALSE(
+      first_fencer.fence_writer(old_owner_.get_identity()).has_error());
+  const Result<void> fence = new_owner_.fence_writer(old_owner_.get_identity());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(fence.has_error()), "has_error");
+}
+
+TEST_P(FenceLimitTest, J52ScsiResetEndsTheWritesOfHealthyServers) {
+  const uint64_t healthy_key = new_owner_.get_identity().reservation_key();
+  array_.keys_with_pending_writes.insert(healthy_key);
+  array_.keys.erase("host-a");
+  ASSERT_FALSE(new_owner_.fence_writer(old_owner_.get_identity()).has_error());
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(array_.keys_with_pending_writes.contains(healthy_key)),
+      "healthy_key");
+}
+
+INSTANTIATE_TEST_SUITE_P(KnownIssues, FenceLimitTest, testing::Values(true));
 
 }  // namespace
 }  // namespace arenafs::fence

@@ -44,6 +44,16 @@ Result<std::set<std::string>> list_path_devices(
 
 }  // namespace
 
+Result<void> ReservationPath::explain_missing_persistence(
+    Result<void> registration) {
+  if (!registration.has_error(ErrorCode::kNotSupported)) return registration;
+  return make_error(
+      ErrorCode::kNotSupported,
+      "{}. The array must support reservations that persist through a power "
+      "loss (APTPL, PTPL): enable them, or set fence = \"agent\"",
+      registration.get_error().message);
+}
+
 Result<ReservationPaths> open_reservation_paths(
     const std::string& device_path, const ReservationPathFactory& make_path) {
   ASSIGN_OR_RETURN(const auto devices, list_path_devices(device_path));

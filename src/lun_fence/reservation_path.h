@@ -44,6 +44,10 @@ class ReservationPath {
   virtual Result<void> abort_all_commands() = 0;
 
  protected:
+  // Adds the requirement to the error of a registration that the array does not
+  // support. Without persistence, a restart of the array would undo each fence.
+  static Result<void> explain_missing_persistence(Result<void> registration);
+
   const std::string device_path_;
   const Descriptor descriptor_;
 };

@@ -111,10 +111,8 @@ class ScsiPath final : public ReservationPath {
   Result<void> send_registration(const char* name, OutAction action,
                                  uint64_t key, uint64_t new_key) {
     constexpr uint8_t kPersistThroughPowerLoss = 1;
-    Result<void> result =
-        send_action(name, action, key, new_key, kPersistThroughPowerLoss);
-    if (!result.has_error(ErrorCode::kNotSupported)) return result;
-    return send_action(name, action, key, new_key);
+    return explain_missing_persistence(
+        send_action(name, action, key, new_key, kPersistThroughPowerLoss));
   }
 
   Result<void> send_action(const char* name, OutAction action, uint64_t key,
