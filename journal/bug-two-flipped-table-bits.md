@@ -9,4 +9,7 @@ The faults had flipped two bits in the table of an extent of 16 bytes, and two i
 
 **Test.** `OwnershipTest.DamagedTableOfARecentExtentClosesNoLun`. At `f992c7bb`, seed 28 ends with a read timeout on the closed LUN, and passes with only this fix added.
 
-**What remains.** Heavier damage to both parts looks the same as an outdated copy, so the LUN stays closed until the operator decides. The cause in the first of those seeds is inferred, because it no longer reproduces.
+**Longer extents.** One damaged block and two damaged bits of the table still closed the LUN. A keyed entry depends on the extent's nonce, so one entry that matches its block
+shows that this extent's table was written, which is all that an intact table shows. The test is `OneIntactBlockOfARecentExtentKeepsTheLunOpen`. Extents with CRCs, from early versions, give no such evidence.
+
+**What remains** is in `N372DamageOfEveryBlockAndItsEntryClosesTheLun`. Heavier damage to both parts, without one such block, looks the same as an outdated copy, so the LUN stays closed until the operator decides. The cause in the first of those seeds is inferred, because it no longer reproduces.

@@ -37,6 +37,14 @@ bool has_correlated_entry(const ChecksumTable& stored,
   return false;
 }
 
+bool has_equal_entry(const ChecksumTable& stored,
+                     const ChecksumTable& expected) {
+  for (size_t index = 0; index < stored.size(); ++index) {
+    if (stored[index] == expected[index]) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Task<Result<void>> CopyVerifier::verify_extents() {
@@ -70,9 +78,9 @@ Task<Result<void>> CopyVerifier::read_table(proto::Extent extent) {
   // Either search computes at most 44,000 root checksums.
   const int max_flip_count = entries.size() == 1 ? 3 : 1;
   if (!has_flipped_bits(extent, entries, max_flip_count)) {
-    CO_ASSIGN_OR_RETURN(const bool is_intact,
+    CO_ASSIGN_OR_RETURN(const bool was_written,
                         co_await verify_data(extent, entries));
-    if (!is_intact) co_return table.get_error();
+    if (!was_written) co_return table.get_error();
   }
   COUNT_EVENT("block.recent_table_damaged");
   co_return {};
@@ -91,6 +99,10 @@ Task<Result<bool>> CopyVerifier::verify_data(proto::Extent extent,
     // An outdated copy can have the same data, from an earlier extent.
     if (find_extent_format(extent, table) == format)
       co_return has_correlated_entry(stored_table, table);
+    // A keyed entry depends on the nonce, so only this extent's write can have
+    // stored one that matches its block.
+    if (format == ExtentFormat::kKeyed && has_equal_entry(stored_table, table))
+      co_return true;
   }
   co_return false;
 }

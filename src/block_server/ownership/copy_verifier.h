@@ -42,8 +42,8 @@ class CopyVerifier {
   // Also succeeds for a damaged table, if the extent's write has provably
   // reached this storage.
   Task<Result<void>> read_table(proto::Extent extent);
-  // Returns whether the data alone yields the extent's root checksum, and
-  // `stored_table` is a damaged form of its table.
+  // Returns whether the data shows that `stored_table` is a damaged form of the
+  // extent's table.
   Task<Result<bool>> verify_data(proto::Extent extent,
                                  ChecksumTable stored_table);
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 // A LUN that changes its server, while the store tells this server nothing.
 #include <absl/functional/function_ref.h>
 
@@ -254,6 +256,44 @@ TEST(OwnershipTest, DamagedTableOfARecentExtentClosesNoLun) {
     const std::array<std::byte, sizeof(uint64_t)> data{};
     return compute_table_entries(ExtentFormat::kKeyed, /*nonce=*/2, data)[0];
   }));
+}
+
+// The stored extent has two blocks and the nonce `stored_nonce`. The first byte
+// of its data and the first entry of its table are damaged.
+bool is_open_after_damage_of_first_block(uint64_t stored_nonce) {
+  TestCluster cluster;
+  cluster.start_with_grant();
+  cluster.server_process->crash();
+  std::vector<std::byte> data(2 * kChecksumBlockSize);
+  proto::Extent& extent = *cluster.store.recent_extents.add_extents();
+  extent.set_address(kArenaAddress);
+  extent.set_data_length(data.size());
+  extent.set_nonce(1);
+  extent.set_root_checksum(compute_root_checksum(
+      extent,
+      compute_table_entries(ExtentFormat::kKeyed, extent.nonce(), data)));
+  ChecksumTable table =
+      compute_table_entries(ExtentFormat::kKeyed, stored_nonce, data);
+  table[0] = ~table[0];
+  data[0] = std::byte{1};
+  cluster.get_file().write(kArenaAddress, Buffer::copy_from(data));
+  cluster.get_file().write(kArenaAddress + data.size(),
+                           Buffer::copy_from(std::as_bytes(std::span(table))));
+  EXPECT_THAT(cluster.start_server(), Succeeds());
+  cluster.simulation.advance_clock(10s);
+  return cluster.get_status().open_lun_ids_size() == 2;
+}
+
+TEST(OwnershipTest, OneIntactBlockOfARecentExtentKeepsTheLunOpen) {
+  EXPECT_TRUE(is_open_after_damage_of_first_block(/*stored_nonce=*/1));
+  // An outdated copy, with the same data from an earlier extent.
+  EXPECT_FALSE(is_open_after_damage_of_first_block(/*stored_nonce=*/2));
+}
+
+TEST(OwnershipTest, N372DamageOfEveryBlockAndItsEntryClosesTheLun) {
+  const bool is_open =
+      is_open_after_damage(1, [](uint64_t entry) { return entry ^ 0x1010101; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
 }
 
 TEST(OwnershipTest, ServerWithoutStoreReportsItAndStaysOpen) {
