@@ -2,12 +2,11 @@
 
 #include <fcntl.h>
 #include <netdb.h>
-#include <sys/eventfd.h>
 
 #include <cstring>
-#include <system_error>
 
 #include "base/counter.h"
+#include "system/lookup_pool.h"
 
 namespace arenafs {
 namespace {
@@ -15,6 +14,8 @@ namespace {
 // An earlier result applies once a lookup is this old. A probe has less than a
 // second to connect.
 constexpr Duration kMaxRefreshWait = 100ms;
+// For the whole process. Other names wait only if this many lookups hang.
+constexpr size_t kMaxLookupThreadCount = 32;
 
 Error make_lookup_error(const std::string& address, std::string_view cause) {
   return make_error(ErrorCode::kUnavailable, "cannot resolve {}: {}", address,
@@ -69,14 +70,6 @@ Result<SocketAddresses> parse_numeric_address(const std::string& address) {
   return list_addresses(address, AI_NUMERICHOST);
 }
 
-// Shared with the thread, which can outlive the resolver.
-struct Resolver::Lookup {
-  Descriptor event{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
-  // Only the thread accesses it until `is_complete` is set.
-  Result<SocketAddresses> result = SocketAddresses();
-  std::atomic<bool> is_complete = false;
-};
-
 Task<Result<SocketAddresses>> Resolver::resolve(std::string address,
                                                 TimePoint deadline) {
   Result<SocketAddresses> numeric = parse_numeric_address(address);
@@ -94,7 +87,7 @@ Task<Result<SocketAddresses>> Resolver::resolve(std::string address,
   if (!name.result.has_error()) {
     deadline = std::min(deadline, name.lookup_time + kMaxRefreshWait);
   }
-  const std::shared_ptr<Lookup> lookup = name.lookup;
+  const std::shared_ptr<NameLookup> lookup = name.lookup;
   const std::shared_ptr<WatchedDescriptor> completion = name.completion;
   while (!lookup->is_complete) {
     const bool has_event = co_await completion->input.changed.wait(deadline);
@@ -108,20 +101,16 @@ Task<Result<SocketAddresses>> Resolver::resolve(std::string address,
 }
 
 Result<void> Resolver::start_lookup(const std::string& address, Name& name) {
-  const auto lookup = std::make_shared<Lookup>();
+  static LookupPool pool(kMaxLookupThreadCount, resolve_address);
+  const Result<std::shared_ptr<NameLookup>> started =
+      pool.start_lookup(address);
+  if (started.has_error())
+    return make_lookup_error(address, started.get_error().message);
+  const std::shared_ptr<NameLookup>& lookup = started.get_value();
   Descriptor copy(fcntl(lookup->event.get(), F_DUPFD_CLOEXEC, 0));
   if (copy.get() < 0) return make_lookup_error(address, describe_errno(errno));
   ASSIGN_OR_RETURN(std::shared_ptr<WatchedDescriptor> completion,
                    loop_.watch(std::move(copy)));
-  try {
-    std::thread([lookup, address] {
-      lookup->result = resolve_address(address);
-      lookup->is_complete = true;
-      eventfd_write(lookup->event.get(), 1);
-    }).detach();
-  } catch (const std::system_error& error) {
-    return make_lookup_error(address, error.what());
-  }
   name.lookup = lookup;
   name.lookup_time = loop_.get_scheduler().get_time();
   name.completion = std::move(completion);

@@ -34,8 +34,10 @@ Result<SocketAddresses> resolve_address(const std::string& address);
 // The same, but it fails for a host name, and does not block.
 Result<SocketAddresses> parse_numeric_address(const std::string& address);
 
-// Resolves addresses within a deadline. getaddrinfo() has none, so each name
-// has at most one call of it, on a thread that nothing waits for.
+struct NameLookup;
+
+// Resolves addresses within a deadline. getaddrinfo() has none, so it runs in
+// the LookupPool of the process.
 class Resolver {
  public:
   explicit Resolver(EventLoop& loop) : loop_(loop) {}
@@ -45,9 +47,8 @@ class Resolver {
                                         TimePoint deadline);
 
  private:
-  struct Lookup;
   struct Name {
-    std::shared_ptr<Lookup> lookup;
+    std::shared_ptr<NameLookup> lookup;
     TimePoint lookup_time{};
     // Becomes readable when `lookup` completes.
     std::shared_ptr<WatchedDescriptor> completion;
