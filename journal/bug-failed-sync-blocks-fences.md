@@ -20,3 +20,10 @@ The simulation's 200 seeds had reached `block.confirmation_failed` only through 
 
 A test by a model, with one run, made every sync of a block server fail for 10 s during a fence, and killed the leader. The fence was
 confirmed, and only after the fault had ended.
+
+## Open (J53)
+
+A LUN with a fence method now reopens under a new incarnation once a sync succeeds. That was not extended to other LUNs. The recovery forgets the incarnation,
+and without a path only the incarnation makes the next registration require the same address, so it could take the LUN back after a `lun move`. It needs a separate flag for that, and the simulation's seeds.
+A replica cannot trust its log after a failed sync without reading it again, which is what its restart does. Neither recovery has been attempted.
+`J53LunWithoutFenceMethodStaysReadOnlyAfterAFailedSync` expects the first failure.

@@ -62,6 +62,8 @@ and ENOSPC after seven (`space/reboot_withholds_free_space`). The fix stays, bec
 anyway. A physical machine, identified by its permanent adapter address, runs one kernel at a time. Only x86 states the absence of a hypervisor, and one that hides itself defeats this.
 `space/reboot_withholds_free_space` passes now. `test_reboot_without_release_withholds_granted_arenas` uses loop devices, and simulates a virtual and a physical machine.
 A virtual machine with a shared device gives no such evidence, [as with a move](bug-paused-server-after-move.md), and stays open (`space/virtual_machine_reboot_withholds_free_space`).
+Since [striping](striping.md), a mount has up to 16 grants instead of 4, so a crash can withhold four times as many arenas (from the code; not measured). Fewer grants for such LUNs
+would only raise the number of crashes until ENOSPC, and were not built.
 
 **A moved IP address.** The old host does not notice it, so a script checked that no LUN gets two writers. It moved the address between two network namespaces, each with its own boot id
 and loop devices, while the old server kept running and reached the store. With another machine id, the new server kept its LUNs closed and writes gave EIO until the old one was stopped.
