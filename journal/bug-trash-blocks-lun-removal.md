@@ -12,3 +12,9 @@
 Both lead to a refusal, which `trash purge` ends.
 
 **Test.** `luns/trash_blocks_lun_removal`.
+
+## Open (N450)
+
+That test first had files of 4 MiB in arenas of 4 MiB, and failed in 2 of 12 runs; the one whose output was kept had 6 extents that found no range. The purge stops at a tenth of unused bytes,
+whatever the lengths of their ranges. That workload is now `luns/trash_fragments_lun_removal`, and the test of the fix has files of 256 KiB.
+The command could purge until its extents fit. That was not built: another member's grants can hold the long ranges, and it would then purge the whole trash in vain. Its error now names the remedy.

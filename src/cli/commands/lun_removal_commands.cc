@@ -119,7 +119,8 @@ Result<void> check_all_movable(const MoveSummary& summary) {
   if (summary.unplaced_count == 0) return {};
   return make_error(ErrorCode::kNoSpace,
                     "{} extents are longer than the free ranges of the other "
-                    "LUNs: add a LUN or delete files, and repeat the command",
+                    "LUNs: add a LUN, or delete files and purge the trash, and "
+                    "repeat the command",
                     summary.unplaced_count);
 }
 
