@@ -176,6 +176,16 @@ bool can_inspect_calls() {
   return uname(&system) == 0 && supports_call_inspection(system.release);
 }
 
+bool is_write_test(const SystemCall& call) {
+  // The number of a call with this retention can be meaningless.
+  if (call.retention == Retention::kEntry) return false;
+#ifdef __x86_64__
+  if (call.number == SYS_access) return (call.arguments[1] & W_OK) != 0;
+#endif
+  return (call.number == SYS_faccessat || call.number == SYS_faccessat2) &&
+         (call.arguments[2] & W_OK) != 0;
+}
+
 std::optional<SystemCall> parse_system_call(std::string_view text) {
   if (text.starts_with("running")) return std::nullopt;
   const absl::InlinedVector<absl::string_view, kFieldCount> fields =

@@ -36,6 +36,9 @@ struct SystemCall {
   bool is_known = true;
 };
 
+// Whether `call` is an access(2) with W_OK.
+bool is_write_test(const SystemCall& call);
+
 // Parses the text of /proc/PID/syscall. Returns nothing for a running thread.
 std::optional<SystemCall> parse_system_call(std::string_view text);
 

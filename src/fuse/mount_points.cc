@@ -48,9 +48,10 @@ std::vector<MountRow> list_mounts() {
 }
 
 // Returns -1 on failure.
-int read_mount_id(const std::string& path) {
+int read_mount_id(const std::string& path, int directory = AT_FDCWD) {
   struct statx status {};
-  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT,
+  return statx(directory, path.c_str(),
+               AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT | AT_EMPTY_PATH,
                STATX_MNT_ID, &status) == 0
              ? static_cast<int>(status.stx_mnt_id)
              : -1;
@@ -123,6 +124,17 @@ std::optional<ParentMount> find_parent_mount(const MountLocation& mount) {
   }
   return ParentMount{parent->location.path,
                      parent->propagation.contains("shared")};
+}
+
+std::optional<MountLocation> find_covered_mount(int root) {
+  const std::vector<MountRow> mounts = list_mounts();
+  const auto row =
+      std::ranges::find(mounts, read_mount_id("", root), &MountRow::id);
+  if (row == mounts.end()) return std::nullopt;
+  const auto parent = std::ranges::find(mounts, row->parent_id, &MountRow::id);
+  if (parent == mounts.end() || parent->location.path != row->location.path)
+    return std::nullopt;
+  return parent->location;
 }
 
 std::optional<dev_t> find_covered_device(dev_t device) {

@@ -27,6 +27,9 @@ struct ParentMount {
 // Returns nothing if the parent of `mount` is unbindable or covered.
 std::optional<ParentMount> find_parent_mount(const MountLocation& mount);
 
+// Returns the mount on whose root the mount of the descriptor `root` is.
+std::optional<MountLocation> find_covered_mount(int root);
+
 // Returns the device of the mount of the same volume on whose root `device` is
 // mounted.
 std::optional<dev_t> find_covered_device(dev_t device);

@@ -1,8 +1,5 @@
 #include "fuse/snapshot_access.h"
 
-#include <sys/syscall.h>
-#include <unistd.h>
-
 #include "fuse/moved_directories.h"
 
 namespace arenafs::fuse {
@@ -10,18 +7,8 @@ namespace {
 
 constexpr Duration kAccessInspectionTimeout = 3s;
 
-bool has_write_mode(const SystemCall& call) {
-  // The number of a call with this retention can be meaningless.
-  if (call.retention == Retention::kEntry) return false;
-#ifdef __x86_64__
-  if (call.number == SYS_access) return (call.arguments[1] & W_OK) != 0;
-#endif
-  return (call.number == SYS_faccessat || call.number == SYS_faccessat2) &&
-         (call.arguments[2] & W_OK) != 0;
-}
-
 Task<bool> is_in_write_test(Request request) {
-  co_return has_write_mode(
+  co_return is_write_test(
       co_await request.get_file_system().inspector.try_wait_for_call(
           request.get_context().pid, kAccessInspectionTimeout));
 }

@@ -3,7 +3,10 @@
 #include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
+
 #include "base/counter.h"
+#include "client/session/snapshot_inodes.h"
 #include "fuse/node_table.h"
 
 namespace arenafs::fuse {
@@ -94,7 +97,8 @@ Task<void> WalkOrigins::check_walk(fuse_ino_t node, pid_t thread_id) {
   }
   const auto retaining = retaining_calls_.find(thread_id);
   position = directories_.find(node);
-  if (retaining != retaining_calls_.end() && position != directories_.end()) {
+  if (retaining != retaining_calls_.end() && position != directories_.end() &&
+      retaining->second.call.retention != Retention::kNone) {
     add_origin(node);
     position->second.retention =
         std::max(position->second.retention, retaining->second.call.retention);
@@ -109,8 +113,12 @@ bool WalkOrigins::is_uninspected_origin(fuse_ino_t node) const {
 
 bool WalkOrigins::is_cacheable(fuse_ino_t node) const {
   const auto position = directories_.find(node);
-  return retaining_calls_.empty() && position != directories_.end() &&
-         !is_origin(position->second);
+  const auto forbids_timeout = [&](const auto& item) {
+    return item.second.call.retention != Retention::kNone ||
+           is_snapshot_inode(get_inode_id(node));
+  };
+  return position != directories_.end() && !is_origin(position->second) &&
+         std::ranges::none_of(retaining_calls_, forbids_timeout);
 }
 
 bool WalkOrigins::is_origin(const Directory& directory) const {
@@ -145,15 +153,20 @@ Task<void> WalkOrigins::inspect_caller(pid_t thread_id) {
   const Result<SystemCall> call = co_await inspector_.wait_for_call(thread_id);
   if (call.has_error()) {
     disable(call.get_error().message);
-  } else if (call.get_value().retention == Retention::kNone ||
+  } else if ((call.get_value().retention == Retention::kNone &&
+              !is_write_test(call.get_value())) ||
              is_own_thread(thread_id)) {
     retaining_calls_.erase(thread_id);
   } else if (call.get_value().number == SYS_name_to_handle_at) {
     report_file_handle();
   } else {
-    COUNT_EVENT("fuse.retaining_call");
     retaining_calls_[thread_id] = {++last_call_id_, call.get_value()};
-    cache_.invalidate_all();
+    if (call.get_value().retention == Retention::kNone) {
+      cache_.invalidate_snapshots();
+    } else {
+      COUNT_EVENT("fuse.retaining_call");
+      cache_.invalidate_all();
+    }
     if (!std::exchange(is_sampler_running_, true)) {
       runtime_.spawn(run_sampler());
     }

@@ -65,7 +65,9 @@ class WalkOrigins {
     TimePoint child_lookup_time;
   };
 
-  // A system call that can add origins, and may not have returned yet.
+  // A system call that can add origins, and may not have returned yet. With
+  // Retention::kNone it is an access(2) with W_OK, which only suspends the
+  // caching in snapshots, so that reject_write_test() gets a request.
   struct RetainingCall {
     uint64_t id = 0;
     SystemCall call;

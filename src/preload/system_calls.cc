@@ -165,16 +165,18 @@ void close_descriptor(int number) {
 
 SignalDeferral::SignalDeferral() {
   sigset_t signals;
-  sigfillset(&signals);
+  sigemptyset(&signals);
+  const int saved_errno = errno;
+  for (int number = 1; number < NSIG; ++number) {
+    struct sigaction action {};
+    if (sigaction(number, nullptr, &action) == 0 &&
+        action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN)
+      sigaddset(&signals, number);
+  }
+  errno = saved_errno;
   // The kernel ends a program that has blocked the signal of its own fault.
   for (const int number : {SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP})
     sigdelset(&signals, number);
-  for (const int number : {SIGINT, SIGTERM}) {
-    struct sigaction action {};
-    if (sigaction(number, nullptr, &action) == 0 &&
-        action.sa_handler == SIG_DFL)
-      sigdelset(&signals, number);
-  }
   pthread_sigmask(SIG_BLOCK, &signals, &old_mask_);
 }
 

@@ -42,8 +42,8 @@ int open_descriptor(int directory, const char* path, int flags);
 void close_descriptor(int number);
 
 // Delays signal handlers while the library has a descriptor or a mapping that
-// it has not recorded, and that their longjmp(3) would leak. SIGINT and SIGTERM
-// still end a program that has no handler for them. Keeps errno.
+// it has not recorded, and that their longjmp(3) would leak. A signal without
+// a handler still ends or stops the program at once. Keeps errno.
 class SignalDeferral {
  public:
   SignalDeferral();

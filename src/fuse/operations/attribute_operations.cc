@@ -130,9 +130,7 @@ Task<Result<void>> get_attributes(Request request, fuse_ino_t node,
   }
   CO_ASSIGN_OR_RETURN(proto::Attributes attributes,
                       co_await read_attributes(file_system, node, thread_id));
-  // access(2) must send a request for each inode of a snapshot.
-  const bool is_in_snapshot = is_snapshot_inode(inode_id);
-  if (is_in_snapshot && handle == nullptr)
+  if (is_snapshot_inode(inode_id) && handle == nullptr)
     CO_RETURN_IF_ERROR(co_await reject_write_test(request, attributes));
   if (is_own_thread(thread_id))
     co_await file_system.pages.raise_size_during_resize(inode_id,
@@ -178,7 +176,7 @@ Task<Result<void>> get_attributes(Request request, fuse_ino_t node,
     co_await discard_pending_replies(file_system, node);
   }
   Duration timeout{};
-  if (is_settled && !awaits_decrement && !is_in_snapshot &&
+  if (is_settled && !awaits_decrement &&
       file_system.origins.is_cacheable(node)) {
     timeout =
         file_system.attribute_cache.grant_timeout(node, attributes, thread_id);

@@ -19,6 +19,7 @@ namespace {
 
 // MOVE_MOUNT_BENEATH, which older headers lack.
 constexpr unsigned kBeneathFlag = 0x200;
+constexpr int kMaxPropagationCount = 16;
 
 bool attach_mount(int root, int directory, const char* path,
                   unsigned flags = 0) {
@@ -31,47 +32,80 @@ bool set_propagation(const std::string& path, uint64_t flags) {
   return mount(nullptr, path.c_str(), nullptr, flags, nullptr) == 0;
 }
 
-// Mounts `root` at `path` on a peer of the parent mount, which must be shared.
-// The kernel puts a propagated copy beneath the mount that is in its place.
-// The peer is in a new namespace, whose end propagates no unmount.
-bool attach_to_peer(const std::filesystem::path& path, int root) {
-  if (unshare(CLONE_NEWNS) != 0) return false;
-  const std::string directory = path.parent_path();
-  const Descriptor peer(syscall(SYS_open_tree, AT_FDCWD, directory.c_str(),
-                                OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
-  return peer.get() >= 0 && set_propagation("/", MS_REC | MS_PRIVATE) &&
-         attach_mount(peer.get(), AT_FDCWD, directory.c_str()) &&
-         attach_mount(root, peer.get(), path.filename().c_str());
+Descriptor clone_single_mount(int directory, const char* path) {
+  return Descriptor(
+      syscall(SYS_open_tree, directory, path,
+              OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH));
 }
 
-bool propagate_beneath(const MountLocation& old, const ParentMount& parent,
-                       int root) {
+// Mounts `root` at `path` on a clone of the parent mount, which is a peer if
+// that is shared. The kernel puts a propagated copy beneath the mount that is
+// in its place. The clone is in a new namespace, whose end propagates no
+// unmount.
+//
+// A mount can be attached only once, so it returns a detached clone of `root`.
+// The result is negative after a failure.
+Descriptor attach_to_peer(const std::filesystem::path& path, int root) {
+  if (unshare(CLONE_NEWNS) != 0) return Descriptor(-1);
+  const std::string directory = path.parent_path();
+  const Descriptor peer = clone_single_mount(AT_FDCWD, directory.c_str());
+  const bool is_attached =
+      peer.get() >= 0 && set_propagation("/", MS_REC | MS_PRIVATE) &&
+      attach_mount(peer.get(), AT_FDCWD, directory.c_str()) &&
+      attach_mount(root, peer.get(), path.filename().c_str()) &&
+      set_propagation("/", MS_REC | MS_PRIVATE);
+  return is_attached ? clone_single_mount(root, "") : Descriptor(-1);
+}
+
+// Has the result of attach_to_peer(). Nothing is propagated if another process
+// changes the propagation type of `parent` meanwhile, as each daemon does.
+Descriptor propagate_beneath(const MountLocation& old,
+                             const ParentMount& parent, int root) {
   if (!parent.is_shared && !set_propagation(parent.path, MS_SHARED))
-    return false;
-  bool is_attached = false;
-  std::thread([&] { is_attached = attach_to_peer(old.path, root); }).join();
+    return Descriptor(-1);
+  std::optional<Descriptor> clone;
+  std::thread([&] { clone.emplace(attach_to_peer(old.path, root)); }).join();
   // Without peers, that restores a private mount too.
   if (!parent.is_shared) set_propagation(parent.path, MS_SLAVE);
-  return is_attached;
+  return std::move(*clone);
+}
+
+bool detach_mount(int root) {
+  return umount2(fmt::format("/proc/self/fd/{}", root).c_str(), MNT_DETACH) ==
+         0;
+}
+
+// Detaches `old` only after the mount table has shown `new_root` beneath it.
+bool replace_by_propagation(const MountLocation& old, int old_root,
+                            int new_root) {
+  const struct statx new_status = read_cached_status(new_root);
+  std::optional<Descriptor> clone;
+  const auto get_detached_root = [&] {
+    return clone ? clone->get() : new_root;
+  };
+  for (int count = 0; count < kMaxPropagationCount; ++count) {
+    const std::optional<ParentMount> parent = find_parent_mount(old);
+    if (!parent) break;
+    Descriptor next = propagate_beneath(old, *parent, get_detached_root());
+    const std::optional<MountLocation> covered = find_covered_mount(old_root);
+    if (covered && covered->contains_inode(new_status)) {
+      if (!detach_mount(old_root)) return false;
+      if (!parent->is_shared) set_propagation(old.path, MS_SLAVE);
+      return true;
+    }
+    if (next.get() < 0) break;
+    clone.emplace(std::move(next));
+  }
+  return attach_mount(get_detached_root(), old_root, "");
 }
 
 }  // namespace
 
 bool replace_mount(const MountLocation& old, int old_root, int new_root) {
-  const auto detach_old_mount = [&] {
-    return umount2(fmt::format("/proc/self/fd/{}", old_root).c_str(),
-                   MNT_DETACH) == 0;
-  };
   if (may_use_newer_kernel_features() &&
       attach_mount(new_root, old_root, "", kBeneathFlag))
-    return detach_old_mount();
-  const std::optional<ParentMount> parent = find_parent_mount(old);
-  if (!parent || !propagate_beneath(old, *parent, new_root))
-    return attach_mount(new_root, old_root, "");
-  if (detach_old_mount()) {
-    if (!parent->is_shared) set_propagation(old.path, MS_SLAVE);
-    return true;
-  }
+    return detach_mount(old_root);
+  if (replace_by_propagation(old, old_root, new_root)) return true;
   // Unlike MOVE_MOUNT_BENEATH, a propagation succeeds after an unmount.
   const int error_number = errno;
   if (locate_mount(old.path).contains_inode(read_cached_status(new_root)))

@@ -8,8 +8,9 @@ namespace arenafs::fuse {
 // one of the two at every instant, and detaches `old`. `old_root` is a
 // descriptor of that. Returns false and sets errno if `old` has been unmounted.
 //
-// Before Linux 6.5, `old` stays below the new mount if its parent is unbindable
-// or no path leads to that.
+// Before Linux 6.5, `old` stays below the new mount if its parent is
+// unbindable, if no path leads to that, or if its propagation type keeps
+// changing.
 bool replace_mount(const MountLocation& old, int old_root, int new_root);
 
 }  // namespace arenafs::fuse
