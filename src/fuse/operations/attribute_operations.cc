@@ -132,7 +132,8 @@ Task<Result<void>> get_attributes(Request request, fuse_ino_t node,
                       co_await read_attributes(file_system, node, thread_id));
   if (is_snapshot_inode(inode_id) && handle == nullptr)
     CO_RETURN_IF_ERROR(co_await reject_write_test(request, attributes));
-  if (is_own_thread(thread_id))
+  // is_own_thread() costs two system calls.
+  if (file_system.pages.has_resize(inode_id) && is_own_thread(thread_id))
     co_await file_system.pages.raise_size_during_resize(inode_id,
                                                         attributes.size());
   const uint64_t size =
