@@ -10,7 +10,7 @@
 
 An empty `pread` raises the event too, but costs a GETATTR before Linux 6.6.
 
-**Cost.** No request. One more system call for each served `pread`, and four for each attachment, reset and directory that the library opens.
+**Cost.** No request. One more system call for each served `pread`, and [64](bug-library-blocks-fatal-signals.md) for each attachment, reset and directory that the library opens.
 
 ## What remains
 

@@ -10,9 +10,9 @@
 | Mount without `default_permissions` | Not built. Every permission check would move into the daemon |
 | Fail the GETATTR that precedes the check | Chosen. `fuse_permission` returns its error |
 
-**Fix.** An inode of a snapshot gets no attribute timeout, so each check sends a GETATTR. It gives EROFS if the caller is in `access` with `W_OK`, and its stack shows neither the path walk, which can leave the snapshot again, nor an overlay.
+**Fix.** Each such check sends a GETATTR, because [no inode of a snapshot has an attribute timeout during it](bug-snapshot-walks-are-slow.md). It gives EROFS if the caller is in `access` with `W_OK`, and its stack shows neither the path walk, which can leave the snapshot again, nor an overlay.
 
-**Cost.** Only inside snapshots: one inspection for each GETATTR, and one GETATTR for each directory of a path. It was not timed.
+**Cost.** Only inside snapshots: one inspection for each GETATTR.
 
 **What remains.** The number and the arguments of a 32-bit program's call are ambiguous in `/proc`, so it gets the mode's answer.
 
