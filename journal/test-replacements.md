@@ -175,19 +175,24 @@ A model that wrote none of them read each change of an existing test since `c653
 | `relayed_leader_cannot_retire_member` | Loses a call of `wait-healthy` | As strict: the result was not checked |
 | `recovery.pml`, two mutants | A further way to commit, and one more mutant | As strict: the same properties hold over more behaviours |
 | `tests/faults`, about 320 cases | They run with standbys or the trash | As strict, by a second search of the unlisted scripts for faults of block servers and reuse of blocks, with the two exceptions below. No fixed bug was put back |
-| `lun_remove_repeats_paused_target`, `paused_servers_double_write_timeout` | They were written for one path, and joined the suite after its default had changed | **Weaker** than their finder's: a failover removes the paused server after 2 s. They need `paths=1` |
-| `readahead_delays_flock_release` | None, but `start_mounts` ignores `layouts.toml`, and always has standbys | **Weaker** since 0.5.0: the standby serves the readahead that should hang. It needs `--paths 1` |
+| `lun_remove_repeats_paused_target`, `paused_servers_double_write_timeout` | They were written for one path, and joined the suite after its default had changed | Were weaker than their finder's, because a failover removes the paused server after 2 s. They have `paths=1` again |
+| `readahead_delays_flock_release` | None, but `start_mounts` ignores `layouts.toml`, and always has standbys | Was weaker since 0.5.0, because the standby served the readahead that should hang. It now has one path |
 | The soak | More features, servers and checks. `memory_limit` is 128 MiB instead of 32, and the long-lived block server is no longer paused or stalled | Stricter in its results, and **weaker** for leaks: the tolerance of 10% grows with a mount's memory, and no sampled block server meets those faults |
 | `PlaybackWithPriorityDropsNoFrame` | Four LUNs instead of one | Stricter: it is the default layout |
-| `arenafs-bench` | It reads again after a short count | Right for a read that EIO follows. Slightly weaker: a short count that data follows was reported, and now passes |
+| `arenafs-bench` | A short read is a failed call, and wrong bytes only if the end of the file follows | As strict: it fails a run without a fault. A first version accepted a short count that data followed |
 | `race-suppressions.txt` | Suppresses the leak of any thread of `EventLoop` | Slightly **weaker**: it also applies outside a takeover. It hides no data race |
 | `scripts/test.sh`, `test_unidentified_calls.py`, the history harnesses, `LogStoreTest` | One more test with the library; extracted helpers; a changed interface | Stricter or the same |
+| `RandomTest` | Its commits carry a modification time, and the model counts a write at the end as a repair | As strict: it follows the changed rule, whose gap is in J8 |
+| `intact_open_file_cannot_replace_frame` | It creates each file just before its fault | As strict: an idle lease now ends after 5 s, which would remove the trigger |
+| `WriteIsCommittedWholeWhileGrantsArriveSlowly` | Added and deleted, with the condition that it did not test | No released test is lost. N370 has that gap again |
+| `trash_blocks_lun_removal` | New. Its files went from 4 MiB to 256 KiB after 2 failures in 12 runs | Accepted: the first workload remains as an expected failure (N450) |
+| `scsi_fence_ignores_transport_error` | Its mock moved | As strict |
 | J68 to J82 | Not restored | Unchanged since 0.8.0, as [their entry](relaxed-tests.md) says |
 
 | Promise | Change | Verdict |
 |---|---|---|
 | R1, R17 | A writer of another mount's file waits for about 42 s instead of 6, and a replacing `rename` waits for the file's writer | A cost of two fixes of lost data, J7 and J8 |
-| Dropped data | A replacing `rename` gives EIO for a dead mount's file, also if that is complete | **Weaker**, and written as a promise instead of a known issue |
+| Dropped data | A replacing `rename` gives EIO for a dead mount's file, also if that is complete | A cost of the fix of J8. It was first written as a promise, and is now the known issue N433 |
 | R16 | Writes leave several paused servers after about 12 s, not 3 | **Weaker** in its text, although the system improved: it gave EIO |
 | R20 | `read` can outlast `operation_timeout` | A cost of a fix, and part of the known issue N270 |
 | TK6 | A restart is refused with a submount | A cost of a fix, and the known issue G4 |
