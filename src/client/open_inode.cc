@@ -25,6 +25,15 @@ OpenInode::~OpenInode() {
   if (is_close_awaited) table.session_.report_closed(id);
 }
 
+OpenInodeTable::OpenInodeTable(WriterContext& context, Session& session)
+    : context_(context), session_(session) {
+  context_.failures.set_unknown_lease_handler(
+      [this](InodeId inode_id, LeaseEpoch epoch) {
+        const auto inode = acquire(inode_id);
+        get_writer(inode).hand_over(epoch, /*erases_data=*/false);
+      });
+}
+
 std::shared_ptr<OpenInode> OpenInodeTable::acquire(InodeId inode_id) {
   std::shared_ptr<OpenInode> inode = find(inode_id);
   if (!inode) {

@@ -85,8 +85,7 @@ struct FileHandle {
 // The open inodes of one client. Serves the leader's notices about them.
 class OpenInodeTable : public Session::Delegate {
  public:
-  OpenInodeTable(WriterContext& context, Session& session)
-      : context_(context), session_(session) {}
+  OpenInodeTable(WriterContext& context, Session& session);
 
   void set_reclaim_observer(ReclaimObserver& observer) {
     reclaim_observer_ = &observer;

@@ -103,11 +103,13 @@ Task<void> FailureReporter::wait_for_loss_reports(InodeId inode_id,
 }
 
 Task<void> FailureReporter::send_loss_reports(InodeId inode_id) {
+  LeaseEpoch held_epoch{};
   for (auto& queue = loss_reports_.at(inode_id); !queue.empty();
        queue.pop_front()) {
-    co_await send_report(queue.front());
+    co_await send_report(queue.front(), &held_epoch);
   }
   loss_reports_.erase(inode_id);
+  if (held_epoch != LeaseEpoch{}) unknown_lease_handler_(inode_id, held_epoch);
   report_completed_.notify_all();
 }
 
@@ -123,13 +125,18 @@ Task<Result<void>> FailureReporter::wait_for_reports(TimePoint deadline) {
   co_return {};
 }
 
-Task<void> FailureReporter::send_report(proto::Mutation mutation) {
+Task<void> FailureReporter::send_report(proto::Mutation mutation,
+                                        LeaseEpoch* held_epoch) {
   Result<proto::MutationResult> result = Error{ErrorCode::kFenced, ""};
   while (result.has_error(ErrorCode::kFenced)) {
     const Result<void> live = co_await membership_.wait_until_live(kNoDeadline);
     if (live.has_error()) break;
     result = co_await metadata_.run_mutation(
         membership_.begin_background_operation(), mutation);
+  }
+  if (held_epoch != nullptr && !result.has_error() &&
+      result.get_value().lease_epoch() != 0) {
+    *held_epoch = LeaseEpoch{result.get_value().lease_epoch()};
   }
   --pending_report_count_;
   report_completed_.notify_all();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -15,6 +16,13 @@ class FailureReporter {
   FailureReporter(Runtime& runtime, Membership& membership,
                   MetadataClient& metadata)
       : runtime_(runtime), membership_(membership), metadata_(metadata) {}
+
+  // `handler` must release the lease that report_unknown_lease() has found with
+  // the live generation.
+  void set_unknown_lease_handler(
+      std::function<void(InodeId, LeaseEpoch)> handler) {
+    unknown_lease_handler_ = std::move(handler);
+  }
 
   // Sends the report in the background. It outlasts a fence, which is a common
   // cause of the failure.
@@ -41,12 +49,15 @@ class FailureReporter {
 
   void start_report(InodeId inode_id, const Error& cause,
                     proto::ReportFailedClose::Kind kind);
-  Task<void> send_report(proto::Mutation mutation);
+  // Sets `*held_epoch`, unless it is null, if the result has a lease epoch.
+  Task<void> send_report(proto::Mutation mutation,
+                         LeaseEpoch* held_epoch = nullptr);
   Task<void> send_loss_reports(InodeId inode_id);
 
   Runtime& runtime_;
   Membership& membership_;
   MetadataClient& metadata_;
+  std::function<void(InodeId, LeaseEpoch)> unknown_lease_handler_;
   uint64_t pending_report_count_ = 0;
   Condition report_completed_{runtime_};
   // The first of each queue is in flight.

@@ -322,8 +322,8 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
     adopt_lease(result.get_value());
     if (!keeps_lease) request_commit(/*release=*/true);
   }
-  if (mutation.set_attributes().acquire_write_lease())
-    report_unknown_lease(operation);
+  // The first step of any truncation can have acquired the lease.
+  if (mutation.has_set_attributes()) report_unknown_lease(operation);
   co_return std::move(result);
 }
 

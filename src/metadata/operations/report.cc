@@ -32,7 +32,14 @@ MutationOutcome apply_report_data_loss(Context& context,
     RETURN_IF_ERROR(check_file_range(range.address(), range.length()));
   record_lease_report(context, request);
   if (!request.is_intact()) record_data_loss(context, request);
-  return proto::MutationResult();
+  // Only the sender knows whether it has acquired this lease after the report.
+  proto::MutationResult result;
+  const WriteLeaseRow* lease = context.state.write_leases.find_row(inode_id);
+  if (lease != nullptr && lease->generation == context.sender &&
+      Generation{request.holder_generation()} == context.sender) {
+    result.set_lease_epoch(to_integer(lease->epoch));
+  }
+  return result;
 }
 
 }  // namespace arenafs::metadata
