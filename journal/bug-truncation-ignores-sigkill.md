@@ -10,6 +10,9 @@ Found by an independent test of the cluster, by a model.
 
 **Test.** `writes/truncation_ignores_sigkill`. The read's wait needs a race with a commit, or damage, and has no test.
 
+A review of the fix, by a model, found that the first test of the caller, after 2 s, also ended a truncation's wait for the file's loss reports. A report that arrives later could mark the truncated file.
+That wait is now a loop. The reordering was not reproduced, and has no test.
+
 ## Open
 
 `writes/msync_ignores_sigkill` shows the writeback. Its WRITE is a background request, which has no caller and gets no INTERRUPT. `fuse_set_nowrite` (`fs/fuse/dir.c`) waits for it with `wait_event`, which no signal ends.

@@ -251,8 +251,11 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
   CO_RETURN_IF_ERROR(co_await settle_writes(operation));
   // A truncation clears the store's mark of a loss, so it must follow that
   // mark.
-  co_await context_.failures.wait_for_loss_reports(
-      inode_id_, context_.membership.get_wait_deadline(operation));
+  while (context_.failures.has_loss_reports(inode_id_)) {
+    CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
+    co_await context_.failures.wait_for_loss_reports(
+        inode_id_, context_.membership.get_wait_deadline(operation));
+  }
   const Result<void> settled = loss_state_.check_writes(cursor);
   if (settled.has_error() && !erases_lost_writes(mutation)) {
     co_return settled.get_error();
