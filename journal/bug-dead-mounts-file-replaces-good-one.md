@@ -34,6 +34,9 @@ An independent test of that fix, by a model, found three. Their cases are in `dr
 **Cost.** A file that is written less often than every 6 s takes two more mutations per write, and that write waits for one. A rename of a file that another mount is writing waits for that mount: up to about 1.5 s while it runs, and otherwise up to 8 s.
 The directory stays locked on the renaming mount meanwhile. The leader looks up one or two more entries per rename. Rules 8, and new fields in `DataLossRecord`.
 
+A program that writes very many open files in turn pays that on every write once a round takes over 5 s, and that keeps the rounds long. An independent test, by a model, measured 31 to 34 s per round for 10,000 files, at a load average above 100.
+A timeout that grows with the number of files was rejected on paper, because it would widen N433.
+
 ## Open
 
 `mapped_file_of_dead_mount_replaces_frame` shows the first.
