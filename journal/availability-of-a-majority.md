@@ -53,6 +53,10 @@ the store. So they lose m after one rollback. A group of one is the same with A 
 one replica and some block servers down. The present one needs two dead block servers, and the other only one. A copied LUN cannot count either, because its original can return and
 answer a read without the raise. `consensus/majority_with_one_witness_fails_mutations` shows the wait.
 
+If the two block servers die at least 10 s apart, dropping the first one's witness would avoid that wait: of two witnesses, a raise needs one. An independent test of the store,
+by a model, showed that. It is possible and not built. A busy witness also counts as failed, so a saturated array would change the set back and forth. A set of two has no reload,
+and an election that must read it needs both, even if the third has just returned.
+
 **Reads after the leader's death.** The survivors can hold an entry of which they do not know whether it was acknowledged. Hiding it could break P2. Showing it commits it without C or the
 array, which is the first case. So the keys of such entries must wait. All other reads, and the leases, could be served by a leader that appends nothing until its claim is stored.
 That is possible and not built: a term's service begins with its first applied entry, and each query would need a check against the unapplied ones.

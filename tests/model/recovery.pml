@@ -8,6 +8,8 @@
  * one term can be a transitional configuration, whose change -DCHANGE selects:
  * FLAG (the default), WITNESSES, or ADDITION or REMOVAL of the third voter. Each set
  * of witnesses is one register, because its read and raise quorums intersect.
+ * With -DINHERITED_CHANGE, a dead leader of term 0 has left that entry in some logs,
+ * so that both elections can occur during the transition.
  *
  * Each term has one candidacy, which starts at any time, and its leader appends
  * one entry. A log is a bit mask of the terms of its entries, so the greater of
@@ -78,7 +80,7 @@ byte watermark_position[2];
 byte watermark_claimed_term[2];
 bool watermark_flag[2];
 bool initial_flag;
-/* The term whose entry is the change, or zero. */
+/* The term whose entry is the change. Only an inherited change is in term 0. */
 byte change_term;
 
 /* Indexed by term. A restart clears the replica's bit in both masks. */
@@ -124,7 +126,7 @@ inline check_leader_completeness() {
 #define can_omit_watermark(mask) \
   ((mask) == ALL_REPLICAS && (has_log_flag || is_removed(FLAG_BEFORE_COMMIT)))
 
-/* A change of the witnesses delays no commit while the old ones have the flag. */
+/* A change of the witnesses delays no commit or claim while the old ones have the flag. */
 #define can_commit_during_change(mask) \
   ((mask) == ALL_REPLICAS && CHANGE == WITNESSES && initial_flag)
 
@@ -223,7 +225,8 @@ end_vote:
 end_reload:
        !used_watermark || is_removed(CLAIM_RELOAD) ||
        is_position_reached(0) && is_position_reached(1)
-    :: is_removed(TERM_CLAIM) || can_omit_watermark(voters)
+    :: is_removed(TERM_CLAIM) || can_omit_watermark(voters) ||
+       can_commit_during_change(voters)
     fi
   }
 
@@ -373,7 +376,16 @@ init {
     /* The voters change only while the flag is clear. */
     if :: CHANGE < ADDITION -> initial_flag = true :: skip fi;
     watermark_flag[0] = initial_flag;
+#ifdef INHERITED_CHANGE
+    for (peer : 0 .. 2) { if :: logs[peer] = get_bit(0) :: skip fi }
+    peer = 0;
+    if
+    :: initial_flag && logs[0] && logs[1] && logs[2] -> acknowledged_terms = get_bit(0)
+    :: else
+    fi;
+#else
     if :: skip :: change_term = 1 :: change_term = 2 fi;
+#endif
     for (term : 1 .. TERM_COUNT) { run run_term(term) }
     run restart_replicas()
   }

@@ -60,6 +60,13 @@ def test_membership_change_is_safe(change: str, tmp_path: Path) -> None:
 
 
 @pytest.mark.long
+@pytest.mark.parametrize("faults", [(), MAJORITY_ROLLBACK], ids=["minority", "majority"])
+def test_elections_during_witness_change_are_safe(faults: tuple[str, ...], tmp_path: Path) -> None:
+    assert not has_counterexample("recovery", tmp_path, "CHANGE=WITNESSES", "INHERITED_CHANGE",
+                                  *faults)
+
+
+@pytest.mark.long
 @pytest.mark.parametrize("change", ["FLAG", *MEMBERSHIP_CHANGES])
 def test_recovery_survives_majority_rollback(change: str, tmp_path: Path) -> None:
     assert not has_counterexample("recovery", tmp_path, f"CHANGE={change}", *MAJORITY_ROLLBACK)

@@ -24,11 +24,11 @@ Configuration make_founding_configuration(
     std::vector<GroupMember> members, const std::vector<WitnessId>& witnesses);
 // Returns the successor of a transitional configuration.
 Configuration complete_transition(Configuration configuration);
-// Whether all voters together commit an entry, or claim a term, without a
-// raise.
+// Whether all voters together settle an entry without a raise.
 bool can_omit_raise(const Configuration& configuration);
-// Whether all voters together commit an entry without a raise. That also holds
-// during a change of the witnesses, if the previous ones have `may_lag`.
+// Whether all voters together commit an entry, or claim a term, without a
+// raise. That also holds during a change of the witnesses, if the previous ones
+// have `may_lag`.
 bool can_commit_without_raise(const Configuration& configuration);
 
 // Whether it has a voter, and a bounded number of members with distinct names.

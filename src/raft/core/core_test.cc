@@ -375,6 +375,59 @@ TEST_F(CoreTest, CommitDuringChangeOfWitnessesSurvivesMajorityRollback) {
   EXPECT_GT(get_commit_index(1), index);
 }
 
+TEST_F(CoreTest, ChangeOfWitnessesDelaysElectionsOnlyIfTheFlagIsClear) {
+  for (const bool has_flag : {false, true}) {
+    members_.clear();
+    watermark_ = {};
+    is_array_available_ = true;
+    create_led_group(3);
+    if (!has_flag) clear_lag_flag();
+    is_array_available_ = false;
+    start_change(0, plan_witness_change(get_configuration(0), {{.uuid = 2}}))
+        .get_value();
+    const uint64_t index = propose_command(0);
+    ASSERT_FALSE(
+        members_[0].core->get_leadership()->begin_transfer(1).has_error());
+    advance_time(1s);
+    EXPECT_EQ(members_[1].is_leader(), has_flag);
+    EXPECT_EQ(get_commit_index(1) > index, has_flag);
+    EXPECT_TRUE(get_configuration(1).is_transitional());
+    is_array_available_ = true;
+    advance_time(2s);
+    EXPECT_FALSE(get_configuration(1).is_transitional());
+  }
+}
+
+TEST_F(CoreTest, UnclaimedTermDuringChangeOfWitnessesSurvivesMajorityRollback) {
+  for (const bool has_old_disk_change : {false, true}) {
+    members_.clear();
+    watermark_ = {};
+    create_led_group(3);
+    StoredState old_disk = members_[2].disk;
+    is_array_available_ = false;
+    start_change(0, plan_witness_change(get_configuration(0), {{.uuid = 2}}))
+        .get_value();
+    run_until_idle();
+    if (has_old_disk_change) old_disk = members_[2].disk;
+    ASSERT_FALSE(
+        members_[0].core->get_leadership()->begin_transfer(1).has_error());
+    advance_time(1s);
+    ASSERT_TRUE(members_[1].is_leader());
+    const uint64_t index = propose_command(1);
+    ASSERT_EQ(get_commit_index(1), index);
+    members_[1].is_connected = false;
+    for (const size_t member : {0, 2}) roll_back_member(member, old_disk);
+    start_member(1);
+    is_array_available_ = true;
+    advance_time(10s);
+    EXPECT_FALSE(find_connected_leader());
+    members_[1].is_connected = true;
+    advance_time(5s);
+    EXPECT_EQ(find_connected_leader(), 1);
+    EXPECT_GT(get_commit_index(0), index);
+  }
+}
+
 TEST_F(CoreTest, CopiesOfWitnessesCountOnlyWithEveryVoter) {
   has_only_copies_ = true;
   create_led_group(3);

@@ -135,7 +135,8 @@ bool Election::can_replace_claim() const {
                           has_watermark_failed_ ||
                           state_.now >= claim_deadline_;
   return is_unanimous(votes_) &&
-         (has_fallback_claim_ || (has_waited && can_omit_raise(configuration)));
+         (has_fallback_claim_ ||
+          (has_waited && can_commit_without_raise(configuration)));
 }
 
 // A change of the voters can be uncommitted, and a configuration without a

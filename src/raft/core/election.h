@@ -23,7 +23,8 @@ using Votes = std::vector<std::optional<Voter>>;
 //    it may lag, one recovered voter or every voter is needed too.
 // 3. Claim the term in the watermark, so that forgotten votes cannot elect a
 //    later leader in this term or a lower one. If every voter has voted and
-//    can_omit_raise(), the array delays the election for a bounded time.
+//    can_commit_without_raise(), the array delays the election for a bounded
+//    time.
 // 4. Ask the same incarnations for their votes again, which proves that none
 //    forgot its vote before the claim was stored.
 class Election {
