@@ -85,6 +85,8 @@ struct Replica {
   Probe slow_probe;
   // Whether the last `probe` has timed out.
   bool is_slow = false;
+  // Whether probe_standby_connection() is running.
+  bool is_standby_probe_pending = false;
   // Its replies to probes during the current wait of a renewal, since the
   // leader's last reply.
   uint64_t overtaking_reply_count = 0;
@@ -331,8 +333,12 @@ class LeaderChannel::Implementation
     probe.is_pending = false;
     if (&probe == &replica.probe) {
       replica.is_slow = reply.has_error(ErrorCode::kTimeout);
+      // On a fast link nothing probes the standby connection, so it can be
+      // dead.
+      if (!reply.has_error() && &replica != self->last_leader_)
+        replica.lanes[to_integer(Lane::kLeases)].disconnect();
     } else {
-      self->update_standby_connection(replica, !reply.has_error());
+      self->update_standby_connection(replica, request, !reply.has_error());
       if (reply.has_error()) co_return;
     }
     if (!reply.has_error()) {
@@ -350,14 +356,27 @@ class LeaderChannel::Implementation
 
   // On a slow link, a handshake after the election would delay the first
   // renewal beyond the lease. Call it after each slow probe.
-  void update_standby_connection(Replica& replica, bool has_answered) {
+  void update_standby_connection(Replica& replica,
+                                 const proto::MetadataRequest& request,
+                                 bool has_answered) {
     if (&replica == leader_ || is_stopped_) return;
-    Channel& channel = replica.lanes[to_integer(Lane::kLeases)];
-    if (has_answered) {
-      channel.connect();
-    } else {
-      channel.disconnect();
+    if (!has_answered) {
+      replica.lanes[to_integer(Lane::kLeases)].disconnect();
+    } else if (!std::exchange(replica.is_standby_probe_pending, true)) {
+      runtime_.spawn(
+          probe_standby_connection(shared_from_this(), replica, request));
     }
+  }
+
+  // Opens the connection, and keeps a firewall from expiring it. A timeout
+  // closes it.
+  static Task<void> probe_standby_connection(
+      std::shared_ptr<Implementation> self, Replica& replica,
+      proto::MetadataRequest request) {
+    Channel& channel = replica.lanes[to_integer(Lane::kLeases)];
+    std::ignore = co_await channel.call<proto::MetadataResponse>(
+        ServiceId::kMetadata, request, self->get_time() + kSlowProbeTimeout);
+    replica.is_standby_probe_pending = false;
   }
 
   // Only the leader's group removes replicas: that of another can be obsolete.

@@ -194,6 +194,17 @@ TEST_F(LeaderChannelTest, RenewalOnSlowLinkReachesSuccessorWithinOneLease) {
   }
 }
 
+TEST_F(LeaderChannelTest, StandbyConnectionOnSlowLinkIsNeverIdle) {
+  elect_replica(0, /*term=*/1);
+  simulation_.get_network().set_extra_latency("member", 1s);
+  member_.spawn(run_renewal_loop());
+  simulation_.advance_clock(30s);
+  replicas_[1].probe_count = 0;
+  simulation_.advance_clock(40s);
+  // The slow probes alone make one per round trip, and the short ones none.
+  EXPECT_GT(replicas_[1].probe_count, 25);
+}
+
 TEST_F(LeaderChannelTest, IdleLongPollsCauseNoProbes) {
   elect_replica(0, /*term=*/1);
   for (int index = 0; index < 10; ++index) {
