@@ -258,9 +258,10 @@ class MetadataServer::Implementation final : public raft::Application {
             request.get_replica_status().is_leader_silent());
       } else if (principal.role == Role::kBlockServer &&
                  !request.get_replica_status().block_server_address().empty()) {
-        watermark_store_.get_directory().record_announcement(
-            principal.name,
-            request.get_replica_status().block_server_address());
+        metadata_server::record_announcement(
+            *state_.get_state(), principal.name,
+            request.get_replica_status().block_server_address(),
+            watermark_store_.get_directory());
       } else if (principal.role == Role::kAdministrator &&
                  request.get_replica_status().attests_lost_witnesses()) {
         watermark_store_.attest_lost_witnesses(replica_->get_configuration());
@@ -271,6 +272,9 @@ class MetadataServer::Implementation final : public raft::Application {
                  request.get_replica_status().must_probe_disk()) {
         co_await replica_->probe_disk();
         if (request.get_replica_status().must_probe_block_servers()) {
+          co_await watermark_store_.import_servers(
+              replica_->get_configuration(),
+              runtime_.get_time() + kBlockServerProbeTimeout);
           unreachable_names =
               co_await watermark_store_.find_unreachable_servers(
                   runtime_.get_time() + kBlockServerProbeTimeout);
@@ -302,6 +306,11 @@ class MetadataServer::Implementation final : public raft::Application {
       CO_ASSIGN_OR_RETURN(*reply.message.mutable_block_response(),
                           co_await watermark_store_.relay_request(
                               request.relay_block_request()));
+      co_return std::move(reply);
+    }
+    if (principal.role == Role::kMetadataServer &&
+        request.maintenance().has_get_topology()) {
+      *reply.message.mutable_topology() = watermark_store_.describe_servers();
       co_return std::move(reply);
     }
     const std::shared_ptr<LeaderTerm> term = term_;

@@ -74,8 +74,9 @@ class CallerConnection {
     if (self->get_received_byte_count() == initial_byte_count) {
       self->close(ErrorCode::kUnavailable, "the peer is unresponsive");
     }
-    co_return make_error(ErrorCode::kTimeout, "call to {} timed out",
-                         self->address_);
+    co_return make_error(ErrorCode::kTimeout, "call to {} timed out{}",
+                         self->address_,
+                         self->stream_ ? "" : ": cannot connect");
   }
 
   bool is_closed() const { return writer_.is_stopped(); }

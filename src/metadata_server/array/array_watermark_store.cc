@@ -17,6 +17,8 @@ constexpr size_t kRaisePathCount = 2;
 // Just below raft::Timing::watermark_interval, so that no refresh is skipped.
 constexpr Duration kProgressInterval = 90ms;
 constexpr Duration kMaxListingAge = 300ms;
+// Also the timeout of an import, so that they do not accumulate.
+constexpr Duration kImportInterval = 1s;
 
 std::set<raft::WitnessId> list_all_witnesses(
     const raft::Configuration& configuration) {
@@ -137,6 +139,48 @@ ArrayWatermarkStore::list_servers() {
   return servers;
 }
 
+std::vector<std::string> ArrayWatermarkStore::list_peer_addresses(
+    const raft::Configuration& configuration) {
+  std::vector<std::string> addresses;
+  for (const auto& replica : configuration.replicas()) {
+    if (!replica.name().empty() &&
+        replica.name() != credentials_.principal.name)
+      addresses.push_back(replica_overrides_.resolve_replica_address(replica));
+  }
+  return addresses;
+}
+
+Task<void> ArrayWatermarkStore::import_servers(
+    raft::Configuration configuration, TimePoint deadline) {
+  std::vector<Task<void>> imports;
+  for (std::string& address : list_peer_addresses(configuration))
+    imports.push_back(import_peer_servers(std::move(address), deadline));
+  co_await run_all(runtime_, std::move(imports));
+}
+
+Task<void> ArrayWatermarkStore::import_peer_servers(std::string peer_address,
+                                                    TimePoint deadline) {
+  proto::MetadataRequest request;
+  request.mutable_maintenance()->mutable_get_topology();
+  Channel& channel =
+      *get_server(/*name=*/"", peer_address, /*is_relayed=*/true).channel;
+  const auto reply = co_await channel.call<proto::MetadataResponse>(
+      ServiceId::kMetadata, request, deadline);
+  if (reply.has_error()) co_return;
+  for (const proto::Lun& lun : reply.get_value().message.topology().luns())
+    directory_.record_report(lun.server_name(), lun.server_address());
+}
+
+proto::Topology ArrayWatermarkStore::describe_servers() const {
+  proto::Topology topology;
+  for (const auto& [name, address] : directory_.list_own_addresses()) {
+    proto::Lun& lun = *topology.add_luns();
+    lun.set_server_name(name);
+    lun.set_server_address(address);
+  }
+  return topology;
+}
+
 // Returns a path through each other replica to each of `servers` that has
 // failed, except the paths in `servers`. Only the longest log can win an
 // election, so its replica must reach the witnesses if any voter does.
@@ -149,13 +193,9 @@ ArrayWatermarkStore::list_fallback_relays(
     if (server->is_relayed ||
         server->last_listing_result != ListingResult::kFailed)
       continue;
-    for (const auto& replica : configuration.replicas()) {
-      if (replica.name().empty() ||
-          replica.name() == credentials_.principal.name)
-        continue;
-      BlockServer& relay = get_server(
-          server->name, replica_overrides_.resolve_replica_address(replica),
-          /*is_relayed=*/true);
+    for (const std::string& address : list_peer_addresses(configuration)) {
+      BlockServer& relay =
+          get_server(server->name, address, /*is_relayed=*/true);
       if (std::ranges::count(servers, &relay) == 0) relays.push_back(&relay);
     }
   }
@@ -276,6 +316,10 @@ Task<raft::WatermarkResponse> ArrayWatermarkStore::call_witnesses(
     if (call->pending_count == 0 ||
         (response.quorum_value &&
          raft::covers_watermark(*response.quorum_value, value))) {
+      if (!response.quorum_value && runtime_.get_time() >= next_import_time_) {
+        next_import_time_ = runtime_.get_time() + kImportInterval;
+        runtime_.spawn(import_servers(*configuration, next_import_time_));
+      }
       co_return response;
     }
     co_await call->answered.wait();

@@ -42,6 +42,13 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
       std::optional<raft::Watermark> raised_value, bool must_reload,
       TimePoint deadline) override;
 
+  // Asks each other replica for its describe_servers(). An added server is in
+  // no replica's file, and cannot announce itself across a partition.
+  Task<void> import_servers(raft::Configuration configuration,
+                            TimePoint deadline);
+  // Returns one `luns` entry for each server, with only its name and address.
+  proto::Topology describe_servers() const;
+
   // Calls each block server directly, and returns the names of those that do
   // not answer by `deadline`.
   Task<std::vector<std::string>> find_unreachable_servers(TimePoint deadline);
@@ -100,6 +107,8 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   BlockServer& get_server(const std::string& name, const std::string& address,
                           bool is_relayed);
   std::vector<BlockServer*> list_servers();
+  std::vector<std::string> list_peer_addresses(
+      const raft::Configuration& configuration);
   std::vector<BlockServer*> list_fallback_relays(
       const raft::Configuration& configuration,
       const std::vector<BlockServer*>& servers);
@@ -112,6 +121,7 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   Task<Result<proto::BlockResponse>> call_server(
       BlockServer& server, const proto::BlockRequest& request,
       TimePoint deadline);
+  Task<void> import_peer_servers(std::string peer_address, TimePoint deadline);
   Task<void> raise_progress(BlockServer& server, raft::Watermark watermark,
                             TimePoint deadline);
   Task<void> call_witness(BlockServer& server, proto::BlockRequest request,
@@ -133,6 +143,7 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   std::set<uint64_t> lost_uuids_;
   raft::Watermark highest_value_;
   TimePoint next_progress_time_ = TimePoint::min();
+  TimePoint next_import_time_ = TimePoint::min();
   TimePoint epoch_expiry_ = TimePoint::min();
 };
 

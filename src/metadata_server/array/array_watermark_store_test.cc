@@ -8,6 +8,20 @@
 namespace arenafs::metadata_server {
 namespace {
 
+Task<Result<Reply<proto::MetadataResponse>>> handle_peer_request(
+    ArrayWatermarkStore& store, const Principal& /*principal*/,
+    proto::MetadataRequest request, Buffer /*payload*/) {
+  Reply<proto::MetadataResponse> reply;
+  if (request.maintenance().has_get_topology()) {
+    *reply.message.mutable_topology() = store.describe_servers();
+  } else {
+    CO_ASSIGN_OR_RETURN(
+        *reply.message.mutable_block_response(),
+        co_await store.relay_request(request.relay_block_request()));
+  }
+  co_return std::move(reply);
+}
+
 class ArrayWatermarkStoreTest : public testing::Test {
  protected:
   ArrayWatermarkStoreTest() {
@@ -71,8 +85,17 @@ TEST_F(ArrayWatermarkStoreTest, FormerAddressInTheFileIsNoOverride) {
   SimulatedProcess& moved = simulation_.start_process("moved");
   moved.create_object<WatermarkServer>(moved, Key{}, "volume", "moved:1");
   store_->get_directory().record_registration("first", "moved:1", {});
-  EXPECT_FALSE(read_watermark());
+  EXPECT_EQ(store_->get_directory().list_addresses().at("first"), "first:1");
   store_->get_directory().record_registration("first", "moved:1", {"first:1"});
+  EXPECT_TRUE(read_watermark());
+}
+
+TEST_F(ArrayWatermarkStoreTest, ConnectTimeoutSelectsTheAnnouncedAddress) {
+  simulation_.get_network().isolate_machine("first");
+  SimulatedProcess& moved = simulation_.start_process("moved");
+  moved.create_object<WatermarkServer>(moved, Key{}, "volume", "moved:1");
+  store_->get_directory().record_announcement("first", "moved:1");
+  EXPECT_FALSE(read_watermark());
   EXPECT_TRUE(read_watermark());
 }
 
@@ -82,6 +105,36 @@ TEST_F(ArrayWatermarkStoreTest, AnnouncedServerAnswersForAWitness) {
   other.create_object<WatermarkServer>(other, Key{}, "volume", "other:1");
   store_->get_directory().record_announcement("other", "other:1");
   EXPECT_TRUE(read_watermark());
+}
+
+// The replica cannot call the added server either, and has no state.
+TEST_F(ArrayWatermarkStoreTest, ServerKnownOnlyToAnotherReplicaAnswersByRelay) {
+  SimulatedProcess& added = simulation_.start_process("added");
+  added.create_object<WatermarkServer>(added, Key{}, "volume", "added:1");
+  SimulatedProcess& peer = simulation_.start_process("peer");
+  auto& peer_store = peer.create_object<ArrayWatermarkStore>(
+      peer,
+      derive_credentials(Key{}, "volume", {Role::kMetadataServer, "peer"}),
+      Config());
+  peer_store.get_directory().record_announcement("added", "added:1");
+  auto& server = peer.create_object<Server>(peer, Key{}, "volume");
+  server.add_service<proto::MetadataRequest, proto::MetadataResponse>(
+      ServiceId::kMetadata,
+      std::bind_front(&handle_peer_request, std::ref(peer_store)));
+  server.listen("peer:1").get_value();
+  configuration_->add_replicas()->set_name("peer");
+  configuration_->mutable_replicas(0)->set_address("peer:1");
+  simulation_.get_network().isolate_machine("first");
+  simulation_.get_network().block_link("meta", "added");
+  simulation_.get_network().block_link("added", "meta");
+
+  bool has_read = false;
+  while (!has_read && simulation_.get_time() < 5s) {
+    has_read = read_watermark().has_value();
+    simulation_.advance_clock(50ms);
+  }
+  EXPECT_TRUE(has_read);
+  EXPECT_TRUE(store_->describe_servers().luns().empty());
 }
 
 }  // namespace

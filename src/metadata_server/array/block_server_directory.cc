@@ -11,8 +11,12 @@ BlockServerDirectory::BlockServerDirectory(
   }
 }
 
+const std::string& BlockServerDirectory::Addresses::get_own() const {
+  return announced.empty() ? registered : announced;
+}
+
 const std::string& BlockServerDirectory::Addresses::get_current() const {
-  const std::string& own = announced.empty() ? registered : announced;
+  const std::string& own = get_own().empty() ? reported : get_own();
   return own.empty() || !(configured.empty() || has_configured_failed)
              ? configured
              : own;
@@ -35,6 +39,11 @@ void BlockServerDirectory::record_registration(
     server.configured.clear();
 }
 
+void BlockServerDirectory::record_report(const std::string& name,
+                                         const std::string& address) {
+  servers_[name].reported = address;
+}
+
 void BlockServerDirectory::record_connection_failure(
     const std::string& name, const std::string& address) {
   Addresses& server = servers_.at(name);
@@ -48,6 +57,16 @@ std::map<std::string, std::string> BlockServerDirectory::list_addresses()
     const auto announcer = names_by_address_.find(server.get_current());
     if (announcer == names_by_address_.end() || announcer->second == name)
       addresses[name] = server.get_current();
+  }
+  return addresses;
+}
+
+std::map<std::string, std::string> BlockServerDirectory::list_own_addresses()
+    const {
+  std::map<std::string, std::string> addresses;
+  for (const auto& [name, current_address] : list_addresses()) {
+    const std::string& address = servers_.at(name).get_own();
+    if (!address.empty()) addresses[name] = address;
   }
   return addresses;
 }

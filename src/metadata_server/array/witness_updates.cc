@@ -112,20 +112,33 @@ raft::ChangeStep plan_witness_update(const LeaderTerm& term) {
                                    choose_witnesses(list_candidates(term)));
 }
 
+void record_registration(const metadata::LunRow& lun,
+                         BlockServerDirectory& directory) {
+  directory.record_registration(
+      lun.server_name, lun.server_address,
+      absl::StrSplit(lun.former_addresses, '\n', absl::SkipEmpty()));
+}
+
 void record_registered_addresses(LeaderTerm& term) {
   const std::shared_ptr<const metadata::State> state = term.state.get_state();
   std::multimap<uint64_t, const metadata::LunRow*> rows_by_incarnation;
   for (const auto& [lun_id, lun] : state->luns.get_rows()) {
     rows_by_incarnation.emplace(lun.incarnation, &lun);
   }
-  for (const auto& [incarnation, lun] : rows_by_incarnation) {
-    term.watermark_store.get_directory().record_registration(
-        lun->server_name, lun->server_address,
-        absl::StrSplit(lun->former_addresses, '\n', absl::SkipEmpty()));
-  }
+  for (const auto& [incarnation, lun] : rows_by_incarnation)
+    record_registration(*lun, term.watermark_store.get_directory());
 }
 
 }  // namespace
+
+void record_announcement(const metadata::State& state, const std::string& name,
+                         const std::string& address,
+                         BlockServerDirectory& directory) {
+  directory.record_announcement(name, address);
+  for (const auto& [lun_id, lun] : state.luns.get_rows()) {
+    if (lun.server_name == name) record_registration(lun, directory);
+  }
+}
 
 std::vector<raft::WitnessId> choose_witnesses(
     std::vector<WitnessCandidate> candidates) {

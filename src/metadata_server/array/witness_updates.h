@@ -9,8 +9,13 @@
 #include "raft/core/membership_change.h"
 #include "runtime/task.h"
 
+namespace arenafs::metadata {
+struct State;
+}  // namespace arenafs::metadata
+
 namespace arenafs::metadata_server {
 
+class BlockServerDirectory;
 class LeaderTerm;
 
 struct WitnessCandidate {
@@ -27,6 +32,12 @@ struct WitnessCandidate {
 // it is the only path to all.
 std::vector<raft::WitnessId> choose_witnesses(
     std::vector<WitnessCandidate> candidates);
+
+// Also records the former addresses that `state` has for that block server, so
+// that a follower leaves them before it must campaign.
+void record_announcement(const metadata::State& state, const std::string& name,
+                         const std::string& address,
+                         BlockServerDirectory& directory);
 
 // Whether the leader plans no change of the witnesses or of `may_lag`.
 bool are_witnesses_current(const LeaderTerm& term);
