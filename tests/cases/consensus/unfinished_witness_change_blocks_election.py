@@ -1,5 +1,5 @@
-"""The array stalls during a change of the witnesses, and every replica runs. Mutations continue, but
-after a leadership transfer no leader is elected until the stall ends (CW1).
+"""The array stalls during a change of the witnesses, and every replica runs. Mutations continue,
+but after a leadership transfer no leader is elected until the stall ends (CW1).
 
 The votes of all replicas must replace the claim during that change too.
 """
