@@ -267,7 +267,11 @@ TEST_P(ReadRegressionTest, NetworkCorruptionIsNotReportedAsDamage) {
   constexpr int kFileCount = 40;
   const uint64_t repeated_count = get_counter("client.read_repeated");
   const uint64_t damage_count = get_counter("client.damage_found");
-  for (int index = 0; index < kFileCount; ++index) {
+  // With some seeds, no bit flip hits the data of the first kFileCount reads.
+  const auto has_repeated = [&] {
+    return get_counter("client.read_repeated") > repeated_count;
+  };
+  for (int index = 0; index < (has_repeated() ? 1 : 5) * kFileCount; ++index) {
     // After a lapse of the lease, every read would fail without a request.
     ASSERT_TRUE(cluster_.wait_until_clients_live(30s));
     // An earlier file could be prefetched while nothing is corrupted.
