@@ -1,5 +1,6 @@
 """Detects leaked space, inodes, leases, memory, threads and descriptors."""
 
+import contextlib
 import os
 import re
 import statistics
@@ -16,6 +17,9 @@ MIN_ROLE_SHARE = 0.1
 # The growth of a median that is not a leak: an absolute amount plus a fraction. Threads and
 # connections start on demand, and the allocator retains free memory for some seconds.
 GROWTH_TOLERANCES = {"memory_kib": (4096, 0.1), "thread_count": (4, 0), "descriptor_count": (4, 0)}
+# Of one mount to one block server: five for writes and five for other requests (ServerConnections).
+# Six of them are opened on demand, at any time of a run.
+MAX_ARRAY_CONNECTION_COUNT = 10
 # The fields of `status` that count deleted data.
 RETENTION_KEYS = ("trash_entry_count", "trash_bytes", "snapshot_count", "snapshot_bytes")
 
@@ -25,6 +29,32 @@ def read_resource_usage(pid):
     return {"memory_kib": sum(int(status[key].split()[0]) for key in ("RssAnon", "VmSwap")),
             "thread_count": int(status["Threads"]),
             "descriptor_count": len(os.listdir(f"/proc/{pid}/fd"))}
+
+
+def list_remote_ports(pid: int) -> list[int]:
+    """Returns the remote port of each IPv4 TCP socket of `pid`, or nothing if it has exited."""
+    targets = set()
+    try:
+        for path in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                targets.add(os.readlink(path))
+        rows = [line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+    # The table can repeat a row while other sockets open.
+    ports_by_inode = {row[9]: int(row[2].split(":")[1], 16) for row in rows}
+    return [port for inode, port in ports_by_inode.items() if f"socket:[{inode}]" in targets]
+
+
+def count_array_connections(cluster, server_names_by_port: dict[int, str]) -> Counter:
+    """Returns the number of connections by (mount name, block server name)."""
+    counts = Counter()
+    for name in cluster.get_names("mount-"):
+        with contextlib.suppress(FileNotFoundError, ValueError):  # The mount is restarting.
+            counts.update((name, server_names_by_port[port])
+                          for port in list_remote_ports(cluster.get_pid(name))
+                          if port in server_names_by_port)
+    return counts
 
 
 def read_role(cluster, name):
@@ -41,8 +71,14 @@ def list_common_roles(samples):
 class ResourceMonitor:
     """Samples processes that must not exit. As a context manager, it does so periodically."""
 
-    def __init__(self, pids_by_name, get_role=lambda name: ""):
-        """Only samples with the same `get_role(name)` are compared."""
+    def __init__(self, pids_by_name, get_role=lambda name: "", count_connections=Counter):
+        """Only samples with the same `get_role(name)` are compared.
+
+        `count_connections()` is as count_array_connections(). Those connections are checked against
+        MAX_ARRAY_CONNECTION_COUNT, and are no part of the descriptor_count of either end.
+        """
+        self._count_connections = count_connections
+        self._connection_samples = []
         self._pids_by_name = pids_by_name
         self._get_role = get_role
         self._samples = defaultdict(list)
@@ -64,9 +100,14 @@ class ResourceMonitor:
             self.take_sample()
 
     def take_sample(self):
+        connection_counts = self._count_connections()
+        self._connection_samples.append(connection_counts)
         for name, pid in self._pids_by_name.items():
             role = self._get_role(name)
-            for resource, value in read_resource_usage(pid).items():
+            usage = read_resource_usage(pid)
+            usage["descriptor_count"] -= sum(count for names, count in connection_counts.items()
+                                             if name in names)
+            for resource, value in usage.items():
                 self._samples[name, resource].append((role, value))
 
     def list_leaks(self):
@@ -89,6 +130,19 @@ class ResourceMonitor:
                       f"maximum={max(value for _, value in samples)}")
                 if medians[3] > medians[1] * (1 + fraction) + amount:
                     leaks.append((name, resource))
+        return leaks + self._list_connection_leaks()
+
+    def _list_connection_leaks(self) -> list[tuple[str, str]]:
+        """Uses the last quarter's median, because a probe can add a connection for a moment."""
+        samples = self._connection_samples[len(self._connection_samples) * 3 // 4:]
+        leaks = []
+        for mount_name, server_name in sorted(set().union(*samples)):
+            counts = [sample[mount_name, server_name] for sample in self._connection_samples]
+            median = statistics.median_low(counts[-len(samples):])
+            print(f"{mount_name} connections to {server_name}: first={counts[0]} {median=}",
+                  f"maximum={max(counts)}")
+            if median > MAX_ARRAY_CONNECTION_COUNT:
+                leaks.append((mount_name, f"connections to {server_name}"))
         return leaks
 
 

@@ -58,6 +58,13 @@ class SoakHarness(FaultHarness):
             "library": self._start_feature_load("library", (1, 2), ARENAFS, "run", "--"),
             "restores": self._start_restore_load("restores", (0, 2))}
 
+    def get_server_names_by_port(self) -> dict[int, str]:
+        """Returns the block server behind each port to which a mount connects."""
+        servers = self._cluster.load_config()["block_servers"]
+        return {int(address.rsplit(":", 1)[1]): server["name"]
+                for server, proxy in zip(servers, self._network_paths.array)
+                for address in (server["address"], proxy.address)}
+
     def _start_scrubber(self):
         self._cluster.start_process(RESTARTED_SCRUBBER)
         wait_until(lambda: self._cluster.is_running(RESTARTED_SCRUBBER), "the scrubber started")

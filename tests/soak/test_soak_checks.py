@@ -3,8 +3,10 @@
 import json
 import os
 import random
+import socket
 import subprocess
 import sys
+from collections import Counter
 
 import feature_load
 import pytest
@@ -12,7 +14,7 @@ import restore_load
 from file_agent import FileAgent
 from harness import TIMEOUT_SECONDS, wait_until
 from leak_checks import (ResourceMonitor, assert_no_leaked_space, delete_all_files,
-                         get_volume_usage, wait_for_empty_volume)
+                         get_volume_usage, list_remote_ports, wait_for_empty_volume)
 
 LEAKING_PROGRAM = """
 import os, sys, threading
@@ -50,6 +52,29 @@ def test_monitor_compares_samples_of_one_role(monkeypatch, leak_per_sample, expe
         monkeypatch.setattr("leak_checks.read_resource_usage", lambda _: usage)
         monitor.take_sample()
     assert [resource for _, resource in monitor.list_leaks()] == expected_leaks
+
+
+@pytest.mark.parametrize("max_connection_count, server_leak_per_sample, expected_leaks", [
+    (10, 0, []),
+    (11, 0, [("mount", "connections to block")]),
+    (10, 1, [("block", "descriptor_count")])])
+def test_monitor_checks_array_connections_against_their_bound(
+        monkeypatch, max_connection_count, server_leak_per_sample, expected_leaks):
+    monitor = ResourceMonitor({"mount": 0, "block": 1},
+                              count_connections=lambda: Counter({("mount", "block"): count}))
+    for index, count in enumerate(10 * [4] + 10 * [max_connection_count]):
+        monkeypatch.setattr("leak_checks.read_resource_usage", lambda pid: {
+            "descriptor_count": 50 + count + pid * index * server_leak_per_sample})
+        monitor.take_sample()
+    assert monitor.list_leaks() == expected_leaks
+
+
+def test_remote_ports_include_only_open_connections():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = listener.getsockname()
+        with socket.create_connection(address), socket.create_connection(address):
+            assert list_remote_ports(os.getpid()).count(address[1]) == 2
+        assert address[1] not in list_remote_ports(os.getpid())
 
 
 def test_space_check_fails_while_an_unlinked_file_is_open(start_cluster):
