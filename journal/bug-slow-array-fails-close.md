@@ -17,7 +17,30 @@ The last column concerns the [probes of all servers](bug-paused-servers-double-w
 
 **Cost.** A file whose uploads always fail gets its error only once the mount's other large uploads have ended.
 
+## Long disk calls
+
+**Cause.** The simulation showed the rest. A disk call of 3 s counted as a stall, so every write timed out and was sent again while its first copy stayed in the server's queue. A suspended LUN returned only after a read within 4 s,
+which waited behind those copies. With all LUNs suspended, the mount had no write in flight, and so saw no progress.
+
+**Fix.** `DiskCallMeter` takes each server's call duration from the probes, and the stall timeout is three times the shortest duration among the other servers, but at least 3 s. An unknown server counts as fast.
+In that state, the mount also abandons no pending writes for a low rate. A LUN returns if its backlog advances, even if the read has timed out. See [flow control](../docs/flow-control.md#a-slow-array).
+
+| 16 simulated servers of 200 KB/s, 8 writers, one seed | MiB abandoned | MiB accepted | Error |
+|---|--:|--:|---|
+| Direct disks, before | 190 | 128 | None |
+| Direct disks, after | 0 | 672 | None |
+| Buffered disks, before | 76 | 128 | EIO |
+| Buffered disks, after | 5 | 640 | None |
+
+The runs before had 60 s of load, and those after 200 s.
+
+**Not chosen.** Counting only completed calls loses the first round of writes, and some runs still failed. A later refusal in a slow block server cut the abandoned bytes of 12 mounts by 27 to 64%, but changed no outcome.
+
+**Cost.** If every server has a stalled LUN at once, writes reach the other LUNs after 12 s instead of 3 s. After a stall of all other servers, a further stall can be left after up to 30 s, until one of them has made a write durable within 1 s.
+
+**Tests.** `EvenlySlowServersFailNoClose`. `WritesLeaveStalledServerOfSlowArray` and `StalledArrayTest` check that stalls are still detected.
+
 ## Open
 
-N432. In the failed run, all 64 LUNs were suspended after 3 s and returned 18 s later. The mount then saw no progress for 30 s; whether it waited for grants or behind its abandoned writes is not known.
-The first step is wrong already: a disk call that lasts 3 s counts as a stall. A limit that follows the server's recent calls was not tried.
+N432. A caller waits for half of `operation_timeout` after the last progress, and a probe shows none during one disk call. Four simulated buffered servers of 100 KB/s still gave EIO; direct ones did not.
+Two further changes did not help there: an earlier return of suspended LUNs, and counting a queue's progress before a write's own timeout. Shorter disk calls on a slow disk were not tried. The case is `writes/very_long_disk_calls_fail_close`.

@@ -181,6 +181,43 @@ TEST(UnevenServerTest, SaturatedServersCauseFewRepeatedWrites) {
 
 using DiskOverloadTest = OverloadTest;
 
+// A disk call of 1 MiB takes 5 s, which looks like a stall.
+constexpr uint64_t kSlowDiskRate = 200 * kKiB;
+constexpr uint64_t kStalledDiskRate = 1;
+
+TEST_P(DiskOverloadTest, EvenlySlowServersFailNoClose) {
+  start_cluster(16, kSlowDiskRate);
+  const uint64_t start_size = get_counter("client.abandoned_write_bytes");
+  for (int index = 0; index < 2; ++index)
+    run_->start_writers(run_->add_mount(), 4, 16 * kMiB);
+  measure_goodput(30s, /*should_stop=*/true);
+  EXPECT_LT(get_counter("client.abandoned_write_bytes") - start_size,
+            run_->get_transferred_size() / 4);
+}
+
+TEST_P(DiskOverloadTest, WritesLeaveStalledServerOfSlowArray) {
+  start_cluster(4, kSlowDiskRate);
+  run_->start_writers(run_->add_mount(), 4, 2 * kMiB);
+  run_->advance_clock(30s);
+  limit_server(0, kStalledDiskRate);
+  measure_goodput(30s, /*should_stop=*/true);
+}
+
+TEST(StalledArrayTest, CloseFailsAfterOperationTimeout) {
+  OverloadRun run(/*server_count=*/4, /*luns_per_server=*/1,
+                  /*direct_io=*/true);
+  OverloadRun::Mount& mount = run.add_mount();
+  for (uint64_t index = 0; index < 4; ++index)
+    run.limit_disk(index, kStalledDiskRate);
+  run.start_writers(mount, 4, 4 * kMiB);
+  const Duration timeout =
+      run.get_cluster().get_config().timers.operation_timeout;
+  run.advance_clock(timeout - 1s);
+  EXPECT_EQ(run.get_statistics().first_error, "");
+  run.advance_clock(3s);
+  EXPECT_EQ(run.get_statistics().first_error, "operation_timeout has passed");
+}
+
 TEST_P(DiskOverloadTest, PlaybackWithPriorityDropsNoFrame) {
   // The frames take 72% of the bandwidth. A mount caches none before its third
   // read.

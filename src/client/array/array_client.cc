@@ -23,6 +23,9 @@ constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kDiskErrorDelay = 5s;
 // A backlog that has not advanced for this long is stalled.
 constexpr Duration kBacklogTimeout = 3s;
+// On a slow array, it must also be idle for this multiple of a disk call.
+constexpr int kStallRatio = 3;
+constexpr Duration kStallCheckInterval = 500ms;
 // A connection without a reply for this long is dead, even if its server
 // answers on another one.
 constexpr Duration kConnectionTimeout = 15s;
@@ -267,6 +270,10 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
     }
     if (request.has_write() && !attempt.is_failing())
       upload_progress_time_ = connection.last_reply_time;
+    if (request.write().should_flush() || request.has_flush()) {
+      disk_calls_[lun->server_name()].record_flush(
+          connection.last_reply_time - start_time, connection.last_reply_time);
+    }
     if (!is_for_standby) {
       latencies_.record_request(lun_id, request.has_write(), transfer_size,
                                 runtime_.get_time() - start_time);
@@ -298,7 +305,14 @@ TimePoint ArrayClient::extend_write(LunId lun_id, const Connection* connection,
                      std::max(kConnectionTimeout, attempt.timeout));
     deadline = std::max(deadline, link_deadline);
   }
-  if (deadline <= now) return deadline;
+  if (deadline <= now) {
+    // The wait for a long disk call is no progress. It requires a server that
+    // answers probes.
+    return std::min({monitor.get_progress_time() +
+                         compute_stall_timeout(luns_.at(lun_id).server_name()),
+                     monitor.get_backlog_time() + kBacklogTimeout,
+                     now + kStallCheckInterval});
+  }
   if (!attempt.is_failing()) upload_progress_time_ = now;
   if (now - start_time >= max_backlog_wait_ / 3) {
     slow_server_expiries_[luns_.at(lun_id).server_name()] =
@@ -307,6 +321,25 @@ TimePoint ArrayClient::extend_write(LunId lun_id, const Connection* connection,
   // A resend to a server that is as slow would only lengthen the queues.
   if (attempt.failure_count > 1 || !has_fast_server()) return deadline;
   return std::min(deadline, start_time + max_backlog_wait_);
+}
+
+// A resend helps only if some server can have shorter disk calls.
+Duration ArrayClient::compute_stall_timeout(const std::string& server_name) {
+  const TimePoint now = runtime_.get_time();
+  std::optional<Duration> min_duration;
+  for (const auto& [lun_id, lun] : luns_) {
+    if (is_removed(lun_id) || lun.server_name() == server_name) continue;
+    const DiskCallMeter& meter = disk_calls_[lun.server_name()];
+    const Duration duration = std::max(meter.get_completed_call_duration(now),
+                                       meter.get_running_call_duration(now));
+    if (duration == Duration() && suspended_luns_.contains(lun_id)) continue;
+    min_duration = std::min(min_duration.value_or(duration), duration);
+  }
+  // Without another server, the write would go to another LUN of this one.
+  const Duration call_duration = min_duration.value_or(
+      disk_calls_[server_name].get_completed_call_duration(now));
+  return std::max(kBacklogTimeout, std::min(kStallRatio * call_duration,
+                                            max_backlog_wait_ / 3 * 2));
 }
 
 bool ArrayClient::has_fast_server() const {
@@ -393,7 +426,10 @@ void ArrayClient::abandon_writes(const std::string& server_name) {
     if (!is_slow(lun_id)) return;
     slow_lun = &lun;
   }
-  if (slow_lun == nullptr) return;
+  // If all disk calls are long, the rates have too few samples.
+  if (slow_lun == nullptr ||
+      compute_stall_timeout(server_name) > kBacklogTimeout)
+    return;
   COUNT_EVENT("client.stuck_writes_abandoned");
   get_owner_connections(write_connections_, *slow_lun).disconnect();
 }
@@ -598,6 +634,10 @@ Task<Result<std::optional<Duration>>> ArrayClient::probe_backlog(
     if (has_paths && *idle_duration >= kStallSuspicion)
       runtime_.spawn(wait_for_new_route(lun_id, kStallSuspicion));
   }
+  if (!standby) {
+    disk_calls_[luns_.at(lun_id).server_name()].record_probe(
+        lun_id, idle_duration.value_or(Duration()), runtime_.get_time());
+  }
   co_return idle_duration;
 }
 
@@ -688,13 +728,17 @@ Task<void> ArrayClient::probe_lun(LunId lun_id, Duration delay) {
     const Result<Reply<proto::BlockResponse>> reply =
         co_await read_first_block(lun_id);
     if (removed_luns_.contains(lun_id)) break;
-    // A damaged first block must not exclude the whole LUN for ever.
-    if (reply.has_error() && !reply.has_error(ErrorCode::kIoError)) continue;
     // A LUN whose sync hangs still answers reads.
     const Result<std::optional<Duration>> backlog =
         co_await probe_backlog(lun_id, 2 * kMaxServerWait);
-    if (!backlog.has_error() &&
-        backlog.get_value().value_or(Duration()) < kMaxServerWait) {
+    if (backlog.has_error() ||
+        backlog.get_value().value_or(Duration()) >= kMaxServerWait) {
+      continue;
+    }
+    // A damaged first block must not exclude the whole LUN for ever, nor a
+    // read that times out in a backlog that advances.
+    if (!reply.has_error() || reply.has_error(ErrorCode::kIoError) ||
+        (reply.has_error(ErrorCode::kTimeout) && backlog.get_value())) {
       break;
     }
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "client/array/disk_call_meter.h"
 #include "client/array/lun_latencies.h"
 #include "client/array/path_selector.h"
 #include "client/array/progress_monitor.h"
@@ -123,6 +124,9 @@ class ArrayClient {
   // wait. `connection` is null for a flush, which has no payload to wait for.
   TimePoint extend_write(LunId lun_id, const Connection* connection,
                          TimePoint start_time, WriteAttempt attempt);
+  // Returns for how long a write to that server waits in a backlog that does
+  // not advance.
+  Duration compute_stall_timeout(const std::string& server_name);
   // Whether any server is reachable, and has not been slow recently.
   bool has_fast_server() const;
   // Avoids the LUNs of that server that are not known to be fast.
@@ -193,6 +197,8 @@ class ArrayClient {
                          std::bind_front(&ArrayClient::abandon_writes, this)};
   LunLatencies latencies_;
   ReadDelayMeter read_delays_;
+  // By the name of the owner.
+  std::map<std::string, DiskCallMeter> disk_calls_;
   bool is_reloading_luns_ = false;
   // Writes have their own, so that no other request queues behind their
   // payloads.

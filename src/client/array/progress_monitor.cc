@@ -32,6 +32,7 @@ Task<void> ProgressMonitor::run_probes() {
       continue;
     }
     COUNT_EVENT("client.lun_backlogged");
+    backlog_time_ = now;
     progress_time_ = std::max(progress_time_, now - *idle_duration);
   }
   is_running_ = false;

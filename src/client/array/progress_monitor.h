@@ -33,6 +33,8 @@ class ProgressMonitor {
 
   // Returns when the LUN's queue is last known to have advanced.
   TimePoint get_progress_time() const { return progress_time_; }
+  // Returns when the LUN is last known to have had a queue.
+  TimePoint get_backlog_time() const { return backlog_time_; }
   // Returns when the LUN is last known to have had no queue, so that the slow
   // requests were still in the network.
   TimePoint get_no_backlog_time() const { return no_backlog_time_; }
@@ -46,6 +48,7 @@ class ProgressMonitor {
   std::list<TimePoint> start_times_;
   bool is_running_ = false;
   TimePoint progress_time_ = TimePoint::min();
+  TimePoint backlog_time_ = TimePoint::min();
   TimePoint no_backlog_time_ = TimePoint::min();
 };
 

@@ -1,6 +1,5 @@
-"""Sixteen block servers each write 200 KB/s, with no other fault. The stripes of a commit group
-time out on different servers. If no extent then becomes durable for half of
-`operation_timeout`, `close` gives EIO although the array takes writes ("The whole array is slow").
+"""Sixteen block servers each write 200 KB/s, with no other fault. A mount must not take their disk
+calls of 5 s for stalls, or `close` gives EIO ("The whole array is slow").
 
 --control gives the same total rate to two servers.
 """
@@ -12,7 +11,6 @@ from pathlib import Path
 
 from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
-OPEN_BUG = "N432"
 NEEDS_IDLE_MACHINE = True
 SERVER_COUNT = 2 if IS_CONTROL else 16
 TOTAL_BYTES_PER_SECOND = 3_200_000
