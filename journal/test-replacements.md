@@ -187,13 +187,17 @@ A model that wrote none of them read each change of an existing test since `c653
 | `WriteIsCommittedWholeWhileGrantsArriveSlowly` | Added and deleted, with the condition that it did not test | No released test is lost. N370 has that gap again |
 | `trash_blocks_lun_removal` | New. Its files went from 4 MiB to 256 KiB after 2 failures in 12 runs | Accepted: the first workload remains as an expected failure (N450) |
 | `scsi_fence_ignores_transport_error` | Its mock moved | As strict |
+| `NetworkCorruptionIsNotReportedAsDamage` | It reads up to five times as many files, until a flipped bit has hit the data | As strict: the seeds, the probability and the assertions are the same, and each further read is checked |
+| `FormerAddressInTheFileIsNoOverride` | It checks the chosen address instead of a failed read | As strict: that read's timeout would now switch the address, and make the second check pass |
+| `recovery.pml` | A claim can be omitted during a change of the witnesses; a variant inherits that change | As strict: the same properties. The variant runs only among the `long` tests |
+| `follower_without_added_server`, `silent_former_block_address` | New. The first lost an unchecked call, and the second gained a run | As strict as their finder's, by their author's account |
 | J68 to J82 | Not restored | Unchanged since 0.8.0, as [their entry](relaxed-tests.md) says |
 
 | Promise | Change | Verdict |
 |---|---|---|
 | R1, R17 | A writer of another mount's file waits for about 42 s instead of 6, and a replacing `rename` waits for the file's writer | A cost of two fixes of lost data, J7 and J8 |
 | Dropped data | A replacing `rename` gives EIO for a dead mount's file, also if that is complete | A cost of the fix of J8. It was first written as a promise, and is now the known issue N433 |
-| R16 | Writes leave several paused servers after about 12 s, not 3 | **Weaker** in its text, although the system improved: it gave EIO |
+| R16 | Writes leave several paused servers after about 12 s, not 3 | Not weaker: R16 covers one paused server, and several gave EIO |
 | R20 | `read` can outlast `operation_timeout` | A cost of a fix, and part of the known issue N270 |
 | TK6 | A restart is refused with a submount | A cost of a fix, and the known issue G4 |
 | D22 | A directory lies at most 4,096 levels deep | A new limit, and no promise had an unlimited depth |
