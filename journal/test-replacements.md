@@ -191,6 +191,8 @@ A model that wrote none of them read each change of an existing test since `c653
 | `FormerAddressInTheFileIsNoOverride` | It checks the chosen address instead of a failed read | As strict: that read's timeout would now switch the address, and make the second check pass |
 | `recovery.pml` | A claim can be omitted during a change of the witnesses; a variant inherits that change | As strict: the same properties. The variant runs only among the `long` tests |
 | `follower_without_added_server`, `silent_former_block_address` | New. The first lost an unchecked call, and the second gained a run | As strict as their finder's, by their author's account |
+| The soak's descriptors | After a failure, the connections of mounts to block servers left that count, and must stay within their bound of 10 per pair | Legitimate: they open on demand, so their growth was no leak. Slightly weaker: up to six leaked connections per pair now pass |
+| `evenly_slow_servers_fail_striped_close` | It loses `OPEN_BUG` | Stricter |
 | J68 to J82 | Not restored | Unchanged since 0.8.0, as [their entry](relaxed-tests.md) says |
 
 | Promise | Change | Verdict |
