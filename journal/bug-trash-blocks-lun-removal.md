@@ -1,20 +1,16 @@
-# `lun remove` refused for space that only the trash occupied
+# `lun remove` refuses for space that only the trash occupies (N450, open)
 
 **Found by** an independent test, by a model. With 16 MiB of files and 144 MiB in the trash, half of a volume of 256 MiB could not be removed, although `df` showed the space as free.
 
-**Cause.** `check_room` counted every extent. The purge already counts the data of draining LUNs, but the drain never started.
+**Cause.** `check_room` counts every extent. The purge already counts the data of draining LUNs, but the drain never starts.
 
-**Fix.** From rules version 8, the check subtracts the trash. Once the drain starts, the entries that expire next are purged until a tenth of the remaining LUNs is unused.
+**Attempt** (`50e2ccd1`, undone). The check subtracted the trash, and the drain then purged the entries that expire next until a tenth of the remaining LUNs was unused. That had two faults:
 
-**Cost.** A cancelled removal does not bring those entries back.
+- The size of the trash is an estimate, which takes the slices of a file beyond the first 8,192 for unshared. An independent test of the fix, by a model, deleted a clone of such a file.
+  The removal started although the live files did not fit, purged the whole trash, and failed. The exact size is known only to the leader, so a command cannot depend on it.
+- With files as long as an arena, 2 of 12 runs found no free range. The purge counts bytes, whatever the lengths of their ranges.
+  Purging until the extents fit was not built: another member's grants can hold the long ranges, and the purge would then be in vain too.
 
-**What still counts as used.** Data that several deleted files share is measured only by the leader, so a command cannot depend on it. While a LUN takes no writes, the whole trash counts, because its purge may free only that LUN.
-Both lead to a refusal, which `trash purge` ends.
+A refusal that `trash purge` ends is better than a trash that is lost for nothing. A fix needs a lower bound of the trash's size, which the leader could put into the command.
 
-**Test.** `luns/trash_blocks_lun_removal`.
-
-## Open (N450)
-
-That test first had files of 4 MiB in arenas of 4 MiB, and failed in 2 of 12 runs; the one whose output was kept had 6 extents that found no range. The purge stops at a tenth of unused bytes,
-whatever the lengths of their ranges. That workload is now `luns/trash_fragments_lun_removal`, and the test of the fix has files of 256 KiB.
-The command could purge until its extents fit. That was not built: another member's grants can hold the long ranges, and it would then purge the whole trash in vain. Its error now names the remedy.
+**Tests.** `luns/trash_blocks_lun_removal` and `luns/trash_fragments_lun_removal` are expected to fail. `luns/deleted_clone_admits_oversized_lun_removal` fails with the attempt.

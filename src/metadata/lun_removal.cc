@@ -41,32 +41,25 @@ Result<void> check_room(const Context& context, const LunIds& lun_ids,
   if (remaining.capacity_bytes == 0) {
     return make_error(ErrorCode::kNoSpace, "the volume would have no LUN left");
   }
-  const auto has_room = [&](const UsableSpace& space, uint64_t purged_bytes) {
+  const auto has_room = [&](const UsableSpace& space) {
     const uint64_t moved_bytes =
         state.globals.used_bytes - remaining.used_bytes;
     const uint64_t withheld_bytes =
         context.rules_version >= 6 ? space.withheld_bytes : 0;
     return space.capacity_bytes > 0 &&
            space.used_bytes + withheld_bytes + moved_bytes <=
-               space.capacity_bytes - space.capacity_bytes / kReserveDivisor +
-                   purged_bytes;
+               space.capacity_bytes - space.capacity_bytes / kReserveDivisor;
   };
-  // PurgePlanner counts the data of draining LUNs, and purges what exceeds the
-  // remaining ones.
-  const uint64_t trash_bytes =
-      context.rules_version >= 8 ? get_usage(state).trash_bytes() : 0;
-  if (!has_room(remaining, trash_bytes)) {
+  if (!has_room(remaining)) {
     return make_error(ErrorCode::kNoSpace,
-                      "the other LUNs have no room: the files and snapshots "
-                      "take {} bytes, over 95% of their {} bytes",
-                      state.globals.used_bytes - trash_bytes,
+                      "the other LUNs have no room: the files, snapshots and "
+                      "trash take {} bytes, over 95% of their {} bytes",
+                      state.globals.used_bytes,
                       remaining.capacity_bytes - remaining.withheld_bytes);
   }
   const LunSet unreachable_luns = make_lun_set(request.unreachable_lun_ids());
-  // The trash can lie on the unreachable LUNs, where its purge gives no room.
   if (unreachable_luns.none() ||
-      has_room(compute_usable_space(state, removed_luns | unreachable_luns),
-               /*purged_bytes=*/0)) {
+      has_room(compute_usable_space(state, removed_luns | unreachable_luns))) {
     return {};
   }
   return make_error(ErrorCode::kWouldBlock,
