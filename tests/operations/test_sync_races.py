@@ -57,8 +57,33 @@ def test_paused_run_does_not_replace_a_newer_copy(cluster: Any, source: Path) ->
     assert {path.name: path.read_bytes() for path in copy.iterdir()} == {"frame": b"version 3"}
 
 
-def test_fenced_run_removes_its_incomplete_file(cluster: Any, source: Path) -> None:
-    process = pause_replacement(cluster, source)
+def pause_creation(cluster: Any, source: Path) -> Any:
+    """Returns a run that is paused before the reply to the creation of its temporary name.
+
+    That reply waits for the cache lease of a paused mount.
+    """
+    copy = cluster.get_mount_path(0) / "copy"
+    while True:
+        (source / "frame").write_bytes(b"version 1")
+        cluster.run_command("sync", source, copy)
+        (source / "frame").write_bytes(os.urandom(MIB) * 48)
+        inode_count = cluster.get_status()["inode_count"]
+        os.listdir(copy)
+        cluster.pause("mount-0")
+        process = start_sync(cluster, source)
+        while cluster.get_status()["inode_count"] <= inode_count and process.poll() is None:
+            pass
+        process.send_signal(signal.SIGSTOP)
+        cluster.resume("mount-0")
+        if len(os.listdir(copy)) == 2:
+            return process
+        process.send_signal(signal.SIGCONT)
+        process.wait(TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("pause_run", [pause_replacement, pause_creation])
+def test_fenced_run_removes_its_incomplete_file(cluster: Any, source: Path, pause_run: Any) -> None:
+    process = pause_run(cluster, source)
     wait_until(lambda: cluster.get_status()["fence_count"] > 0, "the run is fenced")
     process.send_signal(signal.SIGCONT)
     process.wait(TIMEOUT_SECONDS)

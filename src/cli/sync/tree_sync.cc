@@ -345,7 +345,11 @@ class TreeSynchronizer {
     link.set_inode_id(to_integer(copy_id));
     link.set_parent_id(to_integer(first.parent_id));
     link.set_name(first.name);
-    CO_RETURN_IF_ERROR(co_await client_.create_link(std::move(link)));
+    const auto linked = co_await client_.create_link(std::move(link));
+    if (linked.has_error()) {
+      if (existing) co_await remove_unconfirmed_name(first, linked.get_error());
+      co_return linked.get_error();
+    }
     if (existing) {
       CO_RETURN_IF_ERROR(
           co_await replace_file(first, copy_id, destination, *existing));
@@ -369,8 +373,11 @@ class TreeSynchronizer {
       }
     }
     const Destination first = choose_first_name(destination, existing);
-    CO_ASSIGN_OR_RETURN(const InodeId new_id,
-                        co_await copiers_.create_copy(source, first));
+    const Result<InodeId> created =
+        co_await copiers_.create_copy(source, first);
+    if (created.has_error() && existing)
+      co_await remove_unconfirmed_name(first, created.get_error());
+    CO_ASSIGN_OR_RETURN(const InodeId new_id, created);
     if (existing) {
       CO_RETURN_IF_ERROR(
           co_await replace_file(first, new_id, destination, *existing));
@@ -415,6 +422,14 @@ class TreeSynchronizer {
     if (!existing) return destination;
     return {destination.parent_id,
             fmt::format("{}{:016x}", kTemporaryPrefix, runtime_.get_random())};
+  }
+
+  // The creation of `temporary_name` can have applied although it gave `error`.
+  // No other run uses that name, so the removal needs no inode id.
+  Task<void> remove_unconfirmed_name(const Destination& temporary_name,
+                                     const Error& error) {
+    if (is_membership_error(error))
+      std::ignore = co_await copier_.remove_copy(temporary_name, InodeId{});
   }
 
   // Renames the copy over `existing`, or else removes it.
