@@ -185,7 +185,7 @@ A model that wrote none of them read each change of an existing test since `c653
 | `RandomTest` | Its commits carry a modification time, and the model counts a write at the end as a repair | As strict: it follows the changed rule, whose gap is in J8 |
 | `intact_open_file_cannot_replace_frame` | It creates each file just before its fault | As strict: an idle lease now ends after 5 s, which would remove the trigger |
 | `WriteIsCommittedWholeWhileGrantsArriveSlowly` | Added and deleted, with the condition that it did not test | No released test is lost. N370 has that gap again |
-| `trash_blocks_lun_removal` | New. Its files went from 4 MiB to 256 KiB after 2 failures in 12 runs | Accepted: the first workload remains as an expected failure (N450) |
+| `trash_blocks_lun_removal` | New. Its files went from 4 MiB to 256 KiB after 2 failures in 12 runs | Accepted: the first workload remains as an expected failure (N450). The fix was undone later, so both are now expected to fail |
 | `scsi_fence_ignores_transport_error` | Its mock moved | As strict |
 | `NetworkCorruptionIsNotReportedAsDamage` | It reads up to five times as many files, until a flipped bit has hit the data | As strict: the seeds, the probability and the assertions are the same, and each further read is checked |
 | `FormerAddressInTheFileIsNoOverride` | It checks the chosen address instead of a failed read | As strict: that read's timeout would now switch the address, and make the second check pass |
