@@ -26,6 +26,8 @@ report_directory=$(mktemp -d --tmpdir "arenafs-$PRESET.XXXXXX")
 chmod 1777 "$report_directory"
 readonly COMMON_OPTIONS=log_path=$report_directory/report:log_exe_name=1:exitcode=66
 export ASAN_OPTIONS=$COMMON_OPTIONS:detect_stack_use_after_return=1:handle_abort=1
+# Tests inject faults with LD_PRELOAD, whose libraries precede the sanitizer's runtime.
+ASAN_OPTIONS+=:verify_asan_link_order=0
 # GCC's UBSan ignores log_path beside ASan, so it aborts and ASan writes the file.
 export UBSAN_OPTIONS=$COMMON_OPTIONS:abort_on_error=1
 export LSAN_OPTIONS=suppressions=$PWD/scripts/leak-suppressions.txt:print_suppressions=0

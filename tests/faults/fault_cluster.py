@@ -121,9 +121,7 @@ class FaultCluster(Cluster):
         assert library_path.exists(), f"{library_path} is missing: run scripts/build.sh all"
         self.kill(*names, signal_number=signal.SIGTERM)
         for name in names:
-            self.start_process(name, config_path, environment | {
-                "LD_PRELOAD": str(library_path),
-                "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"})
+            self.start_process(name, config_path, environment | {"LD_PRELOAD": str(library_path)})
         self.start()
 
     @contextlib.contextmanager

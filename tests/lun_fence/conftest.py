@@ -34,7 +34,7 @@ def network_file_system_prefix(scratch_directory: Path) -> tuple[str, ...]:
         int fstatfs64(int, struct statfs*) __attribute__((alias("fstatfs")));"""
     subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", library_path], input=source,
                    text=True, check=True)
-    return ("env", f"LD_PRELOAD={library_path}", "ASAN_OPTIONS=verify_asan_link_order=0")
+    return ("env", f"LD_PRELOAD={library_path}")
 
 
 @pytest.fixture(scope="session")
