@@ -44,3 +44,5 @@ A timeout that grows with the number of files was rejected on paper, because it 
 - Stores to a mapping take only the exclusive page lease. Marking its holder's files was rejected on paper: a read or an `fchmod` through an `O_RDWR` descriptor takes that lease too, and it ends only after `close` has returned. So a crash would mark closed files.
 - A rewrite of all committed bytes or a write at the end clears the mark, although dropped bytes can be missing. To the store, that is the same as a job that renders the file again or resumes.
 - N433, in `just_synced_file_of_dead_mount_cannot_be_published`: a write under a held lease sends nothing to the store, so a crash before it and one after it leave the same state. Only a round trip per write after an `fsync` could tell them apart.
+
+A create that gives EIO in an outage, and is applied later, leaves a write lease of which the mount knows no inode id, so it cannot release it. An independent test, by a model, showed that with `dropped_data/abandoned_create_blocks_publication`. No fix was tried.

@@ -15,3 +15,4 @@ another program at the former address.
 **Tests.** `consensus/silent_former_block_address_blocks_election` and `ArrayWatermarkStoreTest.ConnectTimeoutSelectsTheAnnouncedAddress`.
 
 **Limit.** A replica that starts while there is no leader has only its snapshot's state. If that precedes the move, it leaves the former address only if connections to it fail.
+An independent test, by a model, showed that with an HTTP server at that address: `consensus/occupied_former_block_address_blocks_start` (N451). Leaving an address after a failed handshake too was not tried.

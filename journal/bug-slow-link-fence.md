@@ -33,3 +33,9 @@ search had used 4 of the renewal's 6 s, so the renewal arrived, timed out before
 
 **Cost.** One more connection to each follower whose probes take over 1 s. A link that becomes slow at the moment of the leader change has no such connection yet.
 From half a lease on, no round trip sustains a lease, with or without a leader change.
+
+## Open
+
+An independent test of the standby connections, by a model, restarted the replicas in turn, the leader last, at a round trip of 2.2 s. The mount was fenced in 3 of 3 runs, and in no run at 1.1 or 1.5 s.
+From the code, a follower's restart closes the standby connection, and it reopens only after the short probe's timeout and the slow probe's handshake and reply. Opening both at once was not tried.
+The case is `leases/rolling_restart_on_slow_link_fences_mount`.

@@ -4,8 +4,8 @@
 
 **Suspected cause.** Each member had its own resolver, which started a thread for each name: up to 3,072 threads for 96 block servers.
 
-**Fix.** The resolvers of a process share one `LookupPool`. It has at most 32 threads, and one pending lookup per name. Its threads end with the queue, and it caches no result.
+**Fix.** The resolvers of a process share one `LookupPool`. It has one pending lookup per name, so 96 threads there, and at most 512. Its threads end with the queue, and it caches no result.
 
-**Cost.** While 32 lookups hang, other names wait too. A name that has been resolved before uses its earlier result after 100 ms.
+**Wrong guess.** The first limit was 32 threads. An independent test of that fix, by a model, showed that 32 hanging names then made `status` report a healthy server as unreachable.
 
-**Test.** `LookupPoolTest`. The failure itself needs that machine and was not repeated, so its known issue stays.
+**Test.** `LookupPoolTest` and `luns/hanging_lookups_block_other_names`. The failure itself needs that machine and was not repeated, so its known issue stays.

@@ -14,8 +14,9 @@ namespace {
 // An earlier result applies once a lookup is this old. A probe has less than a
 // second to connect.
 constexpr Duration kMaxRefreshWait = 100ms;
-// For the whole process. Other names wait only if this many lookups hang.
-constexpr size_t kMaxLookupThreadCount = 32;
+// For the whole process. It exceeds the server count of any supported cluster,
+// so that no lookup waits for one that hangs.
+constexpr size_t kMaxLookupThreadCount = 512;
 
 Error make_lookup_error(const std::string& address, std::string_view cause) {
   return make_error(ErrorCode::kUnavailable, "cannot resolve {}: {}", address,

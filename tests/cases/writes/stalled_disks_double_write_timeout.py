@@ -12,6 +12,7 @@ from pathlib import Path
 from case_calls import try_call, write_file
 from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 
+OPEN_BUG = "N452"
 MOUNT_COUNT = 4
 FILE_COUNT = 3
 
