@@ -20,6 +20,6 @@ A move now repeats its upload elsewhere, after 3 s at first. The case is `luns/l
 
 ## Open (N452)
 
-An independent test of that fix, by a model, stalled the disks of 7 of 8 servers. Those still answer a probe, and one that has had no write shows no backlog, so the timeouts double as before.
+An independent test of that fix, by a model, stalled the disks of 7 of 8 servers. Those still answer a probe, and one that has had no write shows no backlog, so the timeouts double as before. With three of four servers stalled, one of five runs failed too.
 No fix was tried. A constant timeout would repeat the writes of a [uniformly slow array](bug-slow-array-fails-close.md) without end. It could double only once a server has timed out twice.
 The case is `writes/stalled_disks_double_write_timeout`.

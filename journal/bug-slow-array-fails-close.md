@@ -36,7 +36,11 @@ The runs before had 60 s of load, and those after 200 s.
 
 **Not chosen.** Counting only completed calls loses the first round of writes, and some runs still failed. A later refusal in a slow block server cut the abandoned bytes of 12 mounts by 27 to 64%, but changed no outcome.
 
-**Cost.** If every server has a stalled LUN at once, writes reach the other LUNs after 12 s instead of 3 s. After a stall of all other servers, a further stall can be left after up to 30 s, until one of them has made a write durable within 1 s.
+**Cost.** If every server has a stalled LUN at once, writes reach the other LUNs after 12 s instead of 3 s.
+
+**A regression.** An independent test of that fix, by a model, let disks stall and recover. The mount took the ended stall for a long call for 120 s, so it left the next stalled server after 30 s instead of 3,
+and with three of four stalled, `close` gave EIO. A call now counts only if the backlog outlasts it, so a server that recovers under other mounts' load can still be misjudged.
+`writes/ended_stall_delays_resend` shows the bug. The script with four servers passed 5 of 5 runs with the fix, but is no test: its control failed once, as in [N452](bug-paused-servers-double-write-timeout.md#open-n452).
 
 **Tests.** `EvenlySlowServersFailNoClose`. `WritesLeaveStalledServerOfSlowArray` and `StalledArrayTest` check that stalls are still detected.
 

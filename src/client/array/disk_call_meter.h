@@ -19,7 +19,8 @@ class DiskCallMeter {
   void record_probe(LunId lun_id, Duration idle_duration, TimePoint now) {
     const Duration previous_duration =
         std::exchange(idle_durations_[lun_id], idle_duration);
-    if (idle_duration < previous_duration) {
+    // The backlog of a slow disk outlasts a call. That of a stall ends with it.
+    if (idle_duration < previous_duration && idle_duration > Duration()) {
       completed_call_.record_duration(previous_duration, now,
                                       kCompletedCallLifetime);
     }
