@@ -42,6 +42,9 @@ The runs before had 60 s of load, and those after 200 s.
 and with three of four stalled, `close` gave EIO. A call now counts only if the backlog outlasts it, so a server that recovers under other mounts' load can still be misjudged.
 `writes/ended_stall_delays_resend` shows the bug. The script with four servers passed 5 of 5 runs with the fix, but is no test: its control failed once, as in [N452](bug-paused-servers-double-write-timeout.md#open-n452).
 
+That case passed nine runs, and then failed in CI with 30 s, so **the regression remains (N454)**, and the case is expected to fail. A second attempt required two long calls in sequence on one LUN.
+It failed `EvenlySlowServersFailNoClose/BufferedDisk` in 12 of 20 seeds, and was dropped. The fix of the slow array stays, because that bug failed `close` with no fault, and this one needs two stalls and no standby.
+
 **Tests.** `EvenlySlowServersFailNoClose`. `WritesLeaveStalledServerOfSlowArray` and `StalledArrayTest` check that stalls are still detected.
 
 ## Open

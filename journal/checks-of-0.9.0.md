@@ -26,7 +26,7 @@ The one undisturbed pair lost 14% in `job-start`. A profile then found two more 
 
 ## Not independently tested
 
-The fix of [a fenced `sync`](bug-fenced-sync-leaves-temporary-name.md), the raised [limit of name lookups](bug-thread-per-name-lookup.md), and the fix of [the ended stall](bug-slow-array-fails-close.md#long-disk-calls).
+The fix of [a fenced `sync`](bug-fenced-sync-leaves-temporary-name.md), the raised [limit of name lookups](bug-thread-per-name-lookup.md), and the partial fix of [the ended stall](bug-slow-array-fails-close.md#long-disk-calls).
 `ffe005c5`, which keeps a truncation behind its file's loss reports, was found by reading and has no test.
 
 ## A lead

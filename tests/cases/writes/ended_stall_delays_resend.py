@@ -10,6 +10,7 @@ from pathlib import Path
 
 from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
+OPEN_BUG = "N454"
 MOUNT_COUNT = 2
 MAX_WRITE_SECONDS = 20
 
