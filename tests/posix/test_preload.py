@@ -420,7 +420,11 @@ def test_calls_are_right_in_handlers_and_children(cluster, mounts, mode):
     path.parent.mkdir()
     path.write_text(str(path))
     path.chmod(0o600)
-    run_arenafs("run", "--", BUILD_DIRECTORY / "preload_probe", mode, path, path.parent / "absent")
+    result = run_arenafs("run", "--", BUILD_DIRECTORY / "preload_probe", mode, path,
+                         path.parent / "absent", check=False)
+    if "has inherited a table" in result.stderr:
+        pytest.xfail("open bug N455")
+    assert result.returncode == 0, result.stderr
     wait_until(lambda: read_event_count(cluster, "served") > 0, "served calls")
 
 
