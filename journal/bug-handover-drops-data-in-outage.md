@@ -23,6 +23,4 @@ So does one whose file is truncated to zero, as by a job's retry on another node
 | Keep the data, and commit it after the other write | It would overwrite later data, or move an append that its own mount has read back |
 | Send the data through the store | File data would enter the log, up to 48 MiB per file |
 
-N434, in `readable_truncation_waits_for_cut_off_writer`: a truncation through an `O_RDWR` descriptor first requests the exclusive page lease, and that request does not say that it erases the file. No fix was built.
-Treating each such request as an erasure would bring the loss back for `fallocate` and other sizes.
-`Mutation` has no field for that statement, and one request for the page lease serves all waiting calls of a mount. So a fix needs a new field, and must withdraw it when the truncation is killed.
+A truncation through an `O_RDWR` descriptor [kept the long wait](bug-readable-truncation-waits-for-writer.md) at first.

@@ -210,6 +210,12 @@ Result<void> Client::check_generation(const FileHandle* handle) const {
   return components_->check_generation(*handle);
 }
 
+Result<void> Client::check_deallocation(const FileHandle* handle) const {
+  if (!handle->is_writable) return {};
+  RETURN_IF_ERROR(components_->begin_deallocation(*handle));
+  return {};
+}
+
 Task<Result<void>> Client::close_file(FileHandle* handle) {
   ClientComponents& client = *components_;
   // Before any wait: the kernel can give the next handle the same lock owner.

@@ -60,8 +60,10 @@ struct CachedFile {
   // Of the last recall.
   Duration drop_duration{};
   uint64_t waiter_count = 0;
-  // The changes of data that wait for it.
+  // The changes of data that wait for it, and the truncations to zero among
+  // them.
   uint64_t waiting_write_count = 0;
+  uint64_t waiting_erasure_count = 0;
   // Of the acquisitions.
   uint64_t failure_count = 0;
   Error last_failure{};

@@ -186,7 +186,8 @@ Task<void> PageLeaseHolder::run_lease(FilePointer file) {
     file->is_recalled |= !live_period_;
     file->generation = client_.get_generation();
     acquired = co_await client_.get_page_leases().acquire_lease(
-        file->id, file->is_exclusive, file->waiting_write_count > 0);
+        file->id, file->is_exclusive, file->waiting_write_count > 0,
+        file->waiting_erasure_count > 0);
     if (!acquired.has_error(ErrorCode::kWouldBlock)) break;
     // A new O_RDWR handle waits for the end of a shared request.
     if (file->waiter_count == 0 || is_stopping_ ||

@@ -23,12 +23,14 @@ proto::Mutation make_lease_mutation(InodeId inode_id,
 
 Task<Result<void>> PageLeases::acquire_lease(InodeId inode_id,
                                              bool is_exclusive,
-                                             bool is_for_write) {
+                                             bool is_for_write,
+                                             bool erases_data) {
   CO_ASSIGN_OR_RETURN(const Operation operation, membership_.begin_operation());
   if (is_exclusive) {
     proto::Mutation mutation =
         make_lease_mutation(inode_id, proto::FileLock::EXCLUSIVE);
     mutation.set_spares_holders(!is_for_write);
+    mutation.set_erases_data(erases_data);
     CO_RETURN_IF_ERROR(co_await metadata_.run_mutation(operation, mutation));
     co_return {};
   }

@@ -28,9 +28,9 @@ class PageLeases {
   // Calls of these two must alternate for each inode, also after a failure.
   // kWouldBlock if the other holders remain for kMaxServerWait: then no release
   // is needed. Only an exclusive request `is_for_write` may revoke a stalled
-  // write lease after the handover timeout.
+  // write lease after the handover timeout. See Mutation for `erases_data`.
   Task<Result<void>> acquire_lease(InodeId inode_id, bool is_exclusive,
-                                   bool is_for_write);
+                                   bool is_for_write, bool erases_data);
   Task<void> release_lease(InodeId inode_id, bool is_exclusive);
 
   void recall_lease(InodeId inode_id) const { recall_handler_(inode_id); }

@@ -309,6 +309,15 @@ Task<Result<void>> prepare_data_update(Request request, InodeId inode_id,
       inode_id, request.get_context().pid, /*is_inode_locked=*/true);
 }
 
+// Fails if a truncation through `file`, which may be null, will not be applied.
+// Another mount must not drop its writes for such a call.
+Result<void> check_pending_truncation(Request request, const FileHandle* file) {
+  if (is_caller_killed(request))
+    return make_error(ErrorCode::kTimeout, "the caller was killed");
+  if (file == nullptr) return {};
+  return request.get_client().check_deallocation(file);
+}
+
 Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
                                   struct stat values, int fields,
                                   fuse_file_info info) {
@@ -331,10 +340,16 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
       file_system.page_writer.record_truncation(inode_id, values.st_size);
   }
   CO_RETURN_IF_ERROR(co_await prepare_data_update(request, inode_id, fields));
+  std::function<Result<void>()> check_erasure;
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0 && values.st_size == 0 &&
+      action == TruncationAction::kApply) {
+    check_erasure = std::bind_front(check_pending_truncation, request, file);
+  }
   CO_ASSIGN_OR_RETURN(
       const PageScope change,
       co_await file_system.pages.begin_attribute_change(
-          inode_id, /*changes_data=*/(fields & FUSE_SET_ATTR_SIZE) != 0));
+          inode_id, /*changes_data=*/(fields & FUSE_SET_ATTR_SIZE) != 0,
+          std::move(check_erasure)));
   const PageScope resize = (fields & FUSE_SET_ATTR_SIZE) != 0
                                ? file_system.pages.begin_resize(inode_id)
                                : PageScope();

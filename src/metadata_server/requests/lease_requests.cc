@@ -184,8 +184,10 @@ Task<Result<AppliedCommand>> execute_mutation(
     co_return co_await propose_mutation(term, ticket, request, lease);
   }
   enqueue_request(term, *lease);
-  if (request.has_set_attributes() && request.set_attributes().size() == 0)
+  if (request.erases_data() ||
+      (request.has_set_attributes() && request.set_attributes().size() == 0)) {
     term.lease_queue.record_erasure(lease->inode_id, lease->generation);
+  }
   co_await wait_for_lease(term, *lease, deadline);
   Result<AppliedCommand> applied =
       co_await propose_mutation(term, ticket, request, lease);

@@ -12,7 +12,6 @@ from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_clus
 from file_agent import FileAgent
 from tcp_proxy import FORWARD, HOLD
 
-OPEN_BUG = "N434"
 MAX_WAIT_SECONDS = 25
 
 
