@@ -1,10 +1,26 @@
-# A child of `fork` kept a table of the preload library (N455, open)
+# A child of `fork` kept a table of the preload library (N455)
 
 **Found by** a run of CI at `d50cfad9`, in which the `fork` variant of `test_calls_are_right_in_handlers_and_children` failed once: a child still had the mapping.
 
-**Cause**, from the code. The child unmaps the addresses that `DomainMemory` holds. `attach_to_mount` stores them after `mmap`, and `unmap_memory` clears them before `munmap`, so another thread's `fork` in between copies a mapping that nothing records.
-0.8.0 has the same order.
+**Cause.** The child releases what the library has recorded. Another thread's `fork` could come between a system call and its record:
 
-**No fix was tried.** A `prepare` handler of `pthread_atfork` could wait for those two steps, which make no request.
+- after the `mmap` of a table or a block cache, and after a table's address was cleared but before its `munmap`;
+- while the memfds, the transfer socket, `mountinfo` or a directory had a descriptor that was not recorded. With the socket, a child could receive the parent's table later;
+- the kernel copies the descriptors before the memory (`copy_process`), so a descriptor that was closed and forgotten in between stayed open too.
 
-**Test.** That test now counts this one message as an expected failure, so it no longer catches a child that keeps a table for another reason. That change has had no independent review, and the fix must undo it.
+**Fix.** The library obtains resources only within a `ForkDeferral`. `fork`, `_Fork`, `clone` and `syscall` announce themselves and wait for the active ones.
+A thread that finds a fork announced gives its call to the kernel. It must not wait: a later `prepare` handler can need a lock that it holds, such as an allocator's.
+A release needs no deferral. An anonymous mapping replaces a table before its address is cleared, and a descriptor that is closed during a fork keeps its number for the child.
+The socket is recorded before the request, so a fork does not wait for a stopped daemon's attachment.
+
+| Rejected | Reason |
+|---|---|
+| `MADV_DONTFORK` for tables | The race remains between `mmap` and `madvise`, and the child of a signal handler would fault in the interrupted call |
+| A search of `/proc/self` in the child | It cannot tell the library's `O_PATH` descriptors from the program's, and `/proc` is gone after `chroot` |
+| A wait without a limit | The `open` of a directory blocks during an outage, and a watchdog's `fork` would hang |
+
+**Cost.** A fork can wait for one lookup of another thread, and once for about 2 s if that is blocked. An `open` that ends in the microseconds of such a fork leaves its
+descriptor in the child, as the program's own `open` would. A `clone` in inline assembly is not announced.
+
+**Test.** `test_child_inherits_nothing_at_any_step_of_another_thread` suspends a thread after each system call of the library in turn, and forks in four ways. Each fails in every run without the fix.
+`test_calls_are_right_in_handlers_and_children` no longer accepts the message.

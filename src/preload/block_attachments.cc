@@ -86,7 +86,8 @@ void* map_descriptor(int descriptor, int protection, size_t& size) {
   return address;
 }
 
-bool attach_cache(int descriptor, BlockAttachment& attachment) {
+bool attach_cache(ForkDeferral& deferral, int descriptor,
+                  BlockAttachment& attachment) {
   // The mapping would take address space that the program has counted on.
   rlimit limit{};
   if (are_caches_disabled || getrlimit(RLIMIT_AS, &limit) != 0 ||
@@ -95,8 +96,8 @@ bool attach_cache(int descriptor, BlockAttachment& attachment) {
   }
   shared_cache::AttachArgument argument;
   std::array<int, 2> descriptors{};
-  if (!request_descriptors(descriptor, shared_cache::kAttachCommand, &argument,
-                           argument.transfer, descriptors)) {
+  if (!request_descriptors(deferral, descriptor, shared_cache::kAttachCommand,
+                           &argument, argument.transfer, descriptors)) {
     return false;
   }
   size_t size = 0;
@@ -137,12 +138,13 @@ void detach_device(AttachmentTable& table, DeviceState& state) {
 }
 
 void attach_device(AttachmentTable& table, DeviceState& state, int descriptor) {
-  const SignalDeferral deferral;
-  if (!begin_change(state, Phase::kUnmapped)) return;
+  ForkDeferral deferral;
+  if (!deferral.is_active() || !begin_change(state, Phase::kUnmapped)) return;
   const uint64_t reset_count = table.reset_count;
   state.next_attach_time_ns = read_time_ns() + kAttachIntervalNs;
-  state.phase = attach_cache(descriptor, state.attachment) ? Phase::kAttached
-                                                           : Phase::kUnmapped;
+  state.phase = attach_cache(deferral, descriptor, state.attachment)
+                    ? Phase::kAttached
+                    : Phase::kUnmapped;
   if (table.reset_count != reset_count) detach_device(table, state);
 }
 

@@ -7,6 +7,7 @@
 #include <cstdarg>
 #include <cstdint>
 
+#include "preload/fork_deferral.h"
 #include "preload/interposition.h"
 #include "preload/process_state.h"
 
@@ -25,6 +26,13 @@ int64_t finish_id_change(uid_t id, int64_t result) {
   if (id != static_cast<uid_t>(-1) && id != static_cast<uid_t>(result))
     reset_process_state();
   return result;
+}
+
+bool is_fork_call(int number) {
+#ifdef SYS_fork
+  if (number == SYS_fork) return true;
+#endif
+  return number == SYS_clone || number == SYS_clone3;
 }
 
 }  // namespace
@@ -71,8 +79,11 @@ extern "C" int64_t wrap_syscall(int64_t number, ...) {
   std::array<uintptr_t, 6> values;
   for (uintptr_t& value : values) value = va_arg(list, uintptr_t);
   va_end(list);
+  const bool is_fork = is_fork_call(static_cast<int>(number));
+  if (is_fork) begin_fork();
   const int64_t result = GET_NEXT_FUNCTION(wrap_syscall, syscall)(
       number, values[0], values[1], values[2], values[3], values[4], values[5]);
+  if (is_fork && result != 0) end_fork();
   switch (static_cast<int>(number)) {
     case SYS_setuid:
     case SYS_setgid:

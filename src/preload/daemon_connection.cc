@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <utility>
+#include <type_traits>
 
 #include "preload/descriptor_transfer.h"
 #include "preload/system_calls.h"
@@ -26,12 +26,24 @@ T* map_object(int descriptor, int protection) {
   return address == -1 ? nullptr : reinterpret_cast<T*>(address);
 }
 
+// A child of another thread's fork(2) unmaps each address that it finds, and
+// no other. An anonymous mapping therefore holds it until `pointer` is null.
+template <typename T>
+void unmap_object(T*& pointer) {
+  if (pointer == nullptr) return;
+  auto* const address = const_cast<std::remove_const_t<T>*>(pointer);
+  map_memory(address, sizeof(T), PROT_NONE,
+             MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE);
+  pointer = nullptr;
+  syscall(SYS_munmap, address, sizeof(T));
+}
+
 }  // namespace
 
 bool DomainMemory::attach_to_mount(const char* mount_point, uint64_t device) {
-  const SignalDeferral deferral;
+  ForkDeferral deferral;
   shared_cache::Attachment attachment;
-  const TransferSocket socket(attachment.transfer);
+  const TransferSocket socket(deferral, attachment.transfer);
   const auto name = make_request_name(shared_cache::kAttachPrefix,
                                       attachment.transfer.socket_id);
   std::array<int, 2> descriptors{};
@@ -51,15 +63,11 @@ bool DomainMemory::attach_to_mount(const char* mount_point, uint64_t device) {
   return table != nullptr;
 }
 
-// A child of another thread's fork(2) must not find an address that is
-// unmapped.
 void DomainMemory::unmap_memory() {
   if (table == nullptr && mailbox == nullptr) return;
   const SignalDeferral deferral;
-  const DomainMemory memory = std::exchange(*this, {});
-  if (memory.table != nullptr) syscall(SYS_munmap, memory.table, sizeof(Table));
-  if (memory.mailbox != nullptr)
-    syscall(SYS_munmap, memory.mailbox, sizeof(DomainMailbox));
+  unmap_object(table);
+  unmap_object(mailbox);
 }
 
 bool DomainMemory::request_records(int directory, const char* start_path,

@@ -20,8 +20,9 @@ bool TransferSocket::receive_descriptors(const DescriptorTransfer& transfer,
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(received))> control{};
   msghdr message{.msg_control = control.data(),
                  .msg_controllen = control.size()};
-  if (syscall(SYS_recvmsg, socket_, &message, MSG_CMSG_CLOEXEC | MSG_DONTWAIT) <
-      0) {
+  if (!deferral_.resume_deferral() ||
+      syscall(SYS_recvmsg, socket_->get_verified_number(), &message,
+              MSG_CMSG_CLOEXEC | MSG_DONTWAIT) < 0) {
     return false;
   }
   // At the descriptor limit, fewer arrive.
@@ -49,24 +50,35 @@ bool TransferSocket::receive_descriptors(const DescriptorTransfer& transfer,
   return is_authentic;
 }
 
-TransferSocket::TransferSocket(DescriptorTransfer& transfer) {
-  if (syscall(SYS_getrandom, transfer.socket_id.data(),
+TransferSocket::TransferSocket(ForkDeferral& deferral,
+                               DescriptorTransfer& transfer)
+    : deferral_(deferral) {
+  if (!deferral.is_active() ||
+      syscall(SYS_getrandom, transfer.socket_id.data(),
               sizeof(transfer.socket_id),
               GRND_NONBLOCK) != sizeof(transfer.socket_id)) {
     return;
   }
   sockaddr_un address{};
   const socklen_t length = make_transfer_address(transfer, address);
-  socket_ = syscall(SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  is_bound_ = syscall(SYS_bind, socket_, &address, length) == 0;
+  socket_ = &deferral.get_socket();
+  // A child of a raw clone(2) can still have its parent's.
+  socket_->release_inherited_copy();
+  const int number = syscall(SYS_socket, AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  is_bound_ =
+      socket_->adopt_descriptor(number) &&
+      syscall(SYS_bind, socket_->get_verified_number(), &address, length) == 0;
+  deferral.suspend_deferral();
 }
 
-TransferSocket::~TransferSocket() { close_descriptor(socket_); }
+TransferSocket::~TransferSocket() {
+  if (socket_ != nullptr) socket_->release_descriptor();
+}
 
-bool request_descriptors(int file, unsigned command, void* argument,
-                         DescriptorTransfer& transfer,
+bool request_descriptors(ForkDeferral& deferral, int file, unsigned command,
+                         void* argument, DescriptorTransfer& transfer,
                          std::span<int> descriptors) {
-  const TransferSocket socket(transfer);
+  const TransferSocket socket(deferral, transfer);
   return socket.is_bound() &&
          syscall(SYS_ioctl, file, command, argument) == 0 &&
          socket.receive_descriptors(transfer, descriptors);

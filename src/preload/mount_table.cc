@@ -9,6 +9,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "preload/fork_deferral.h"
+
 namespace arenafs::preload {
 namespace {
 
@@ -59,6 +61,8 @@ void MountTable::refresh_mounts() {
     return;
   }
   clear_mounts();
+  const ForkDeferral deferral;
+  if (!deferral.is_active()) return;
   // malloc(3) can be what has called the library.
   void* const buffer = mmap(nullptr, kMaxTextSize, PROT_READ | PROT_WRITE,
                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);

@@ -32,6 +32,7 @@ class MountTable {
   // Closes only that descriptor.
   void stop_watching() { watch_.release_descriptor(); }
   const PrivateDescriptor& get_watch() const { return watch_; }
+  PrivateDescriptor& get_watch() { return watch_; }
 
   std::span<Mount> get_mounts() { return {mounts_.data(), mount_count_}; }
   // These return null if there is none.

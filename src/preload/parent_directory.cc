@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "preload/fork_deferral.h"
+
 namespace arenafs::preload {
 namespace {
 
@@ -67,7 +69,8 @@ class StepDescriptor {
     CachedDirectory& oldest = find_oldest_directory();
     if (!oldest.descriptor.is_open() && !PrivateDescriptor::has_free_number())
       return false;
-    const SignalDeferral deferral;
+    const ForkDeferral deferral;
+    if (!deferral.is_active()) return false;
     const int number =
         open_descriptor(number_, path, O_PATH | O_DIRECTORY | flags);
     if (number < 0) return false;

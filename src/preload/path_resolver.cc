@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "preload/fork_deferral.h"
+
 namespace arenafs::preload {
 namespace {
 
@@ -124,13 +126,13 @@ bool PathResolver::attach_to_mount(Mount& mount) {
     get_state().release_directories();
   }
   mount.memory.unmap_memory();
-  if (!may_request_now(mount)) return false;
+  if (!may_request_now(mount) || is_fork_pending()) return false;
   const bool is_attached =
       mount.memory.attach_to_mount(
           mount.path.data(),
           makedev(start_status.stx_dev_major, start_status.stx_dev_minor)) &&
       has_own_table();
-  record_request(mount, is_attached);
+  if (is_attached || !is_fork_pending()) record_request(mount, is_attached);
   return is_attached;
 }
 

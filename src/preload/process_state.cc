@@ -8,6 +8,7 @@
 #include <cerrno>
 
 #include "preload/block_attachments.h"
+#include "preload/fork_deferral.h"
 
 // Only the arenafs executable defines it.
 extern "C" __attribute__((weak, visibility("default")))
@@ -71,18 +72,25 @@ void unlock_state(ProcessState& state) {
 
 // In a child with its own memory, where the other threads do not exist.
 void adopt_states() {
+  const int saved_errno = errno;
   owner_process_id = syscall(SYS_getpid);
   for (ProcessState& state :
        std::span(process_states).first(used_state_count)) {
-    if (state.owner != get_thread_key()) state.owner = nullptr;
+    if (state.owner == get_thread_key()) continue;
+    for (CachedDirectory& directory : state.directories)
+      directory.descriptor.release_inherited_copy();
+    state.mounts.get_watch().release_inherited_copy();
+    state.owner = nullptr;
   }
+  close_inherited_sockets();
+  errno = saved_errno;
 }
 
 __attribute__((constructor)) void initialize_library() {
   if (&kArenafsRefusesPreload != nullptr) return;
   void* const page = map_unforked_memory(sizeof(*is_memory_owned));
-  if (page == nullptr ||
-      pthread_atfork(nullptr, nullptr, reset_process_state) != 0)
+  if (page == nullptr || !initialize_fork_deferrals() ||
+      pthread_atfork(begin_fork, end_fork, reset_process_state) != 0)
     return;
   is_memory_owned = static_cast<std::atomic<bool>*>(page);
   *is_memory_owned = true;
@@ -94,6 +102,7 @@ __attribute__((constructor)) void initialize_library() {
 bool ProcessState::discover_mounts() {
   if (remaining_call_count == 0) {
     if (get_verified_process_id() == 0) return false;
+    if (is_fork_pending()) return !mounts.get_mounts().empty();
     remaining_call_count = kRefreshCallCount;
     if (const int64_t now_ns = read_time_ns(); now_ns >= refresh_time_ns) {
       refresh_time_ns = now_ns + kRefreshIntervalNs;

@@ -14,6 +14,8 @@
 #include <cstring>
 #include <ctime>
 
+#include "preload/fork_deferral.h"
+
 namespace arenafs::preload {
 namespace {
 
@@ -192,7 +194,9 @@ bool PrivateDescriptor::has_free_number() {
 }
 
 void PrivateDescriptor::forget_number() {
-  if (number_ != 0) --private_descriptor_count;
+  if (number_ == 0) return;
+  if (is_fork_pending()) former_number_ = number_.load();
+  --private_descriptor_count;
   number_ = 0;
 }
 
@@ -206,6 +210,7 @@ bool PrivateDescriptor::adopt_descriptor(int number) {
     close_descriptor(duplicate);
     return false;
   }
+  former_number_ = 0;
   number_ = duplicate;
   ++private_descriptor_count;
   flags_ = syscall(SYS_fcntl, duplicate, F_GETFL);
@@ -235,6 +240,14 @@ bool PrivateDescriptor::has_number(int number) const {
 void PrivateDescriptor::release_descriptor() {
   if (has_number(number_)) close_descriptor(number_);
   forget_number();
+}
+
+void PrivateDescriptor::release_inherited_copy() {
+  if (number_ == 0 && former_number_ != 0) {
+    number_ = former_number_.exchange(0);
+    ++private_descriptor_count;
+  }
+  release_descriptor();
 }
 
 }  // namespace arenafs::preload

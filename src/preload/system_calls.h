@@ -69,6 +69,9 @@ class PrivateDescriptor {
   // Whether the descriptor `number` is this one. Any thread may call it.
   bool has_number(int number) const;
   void release_descriptor();
+  // For a child with its own memory. The kernel copies the descriptors before
+  // the memory, so it also closes one that was released during the fork.
+  void release_inherited_copy();
   bool is_open() const { return number_ != 0; }
   bool has_inode(uint64_t mount_id, uint64_t inode_id) const {
     return number_ != 0 && mount_id_ == mount_id && inode_id_ == inode_id;
@@ -79,6 +82,8 @@ class PrivateDescriptor {
 
   // Zero is none, which keeps arrays of these out of the library's file.
   std::atomic<int> number_ = 0;
+  // The last one, if it was released during a fork.
+  std::atomic<int> former_number_ = 0;
   std::atomic<int> flags_ = 0;
   std::atomic<uint64_t> mount_id_ = 0;
   std::atomic<uint64_t> inode_id_ = 0;

@@ -422,10 +422,18 @@ def test_calls_are_right_in_handlers_and_children(cluster, mounts, mode):
     path.chmod(0o600)
     result = run_arenafs("run", "--", BUILD_DIRECTORY / "preload_probe", mode, path,
                          path.parent / "absent", check=False)
-    if "has inherited a table" in result.stderr:
-        pytest.xfail("open bug N455")
     assert result.returncode == 0, result.stderr
     wait_until(lambda: read_event_count(cluster, "served") > 0, "served calls")
+
+
+@pytest.mark.parametrize("function_name", ["fork", "_Fork", "clone", "syscall"])
+def test_child_inherits_nothing_at_any_step_of_another_thread(mounts, function_name):
+    path = mounts[0] / "shot/frame"
+    path.parent.mkdir()
+    path.write_bytes(bytes(1 << 20))
+    result = run_arenafs("run", "--", BUILD_DIRECTORY / "fork_probe", function_name, path,
+                         check=False)
+    assert result.returncode == 0, result.stderr
 
 
 def test_arenafs_itself_does_not_use_library(cluster, mounts):
