@@ -25,11 +25,12 @@ pytestmark = requires_root
 class DelayedLookup:
     """A thread that opens queue/job on A, and receives the reply only in release_reply()."""
 
-    def __init__(self, cluster: FaultCluster, executor: ThreadPoolExecutor) -> None:
+    def __init__(self, cluster: FaultCluster, executor: ThreadPoolExecutor,
+                 library_name: str = "libreply_delay.so") -> None:
         self._executor = executor
         self._trigger_path = cluster.directory / "trigger"
         self._array = cluster.insert_proxies([0]).array
-        cluster.preload_library("libreply_delay.so", ["mount-0"],
+        cluster.preload_library(library_name, ["mount-0"],
                                 cluster.directory / "proxies-0.toml",
                                 ARENAFS_DELAY_TRIGGER=str(self._trigger_path))
         self.a, self.b = cluster.get_mount_paths()
@@ -42,6 +43,10 @@ class DelayedLookup:
             lambda: os.close(os.open(self.a / "queue/job", os.O_DIRECTORY)))
         wait_until(lambda: self._trigger_path.read_text() == "", "the reply is held")
         return opening
+
+    def hold_moves(self, name: str) -> None:
+        """With libmove_delay.so, the daemon learns of a move only in release_reply()."""
+        self._trigger_path.write_text(name)
 
     def release_reply(self) -> None:
         self._trigger_path.unlink(missing_ok=True)
@@ -102,3 +107,27 @@ def test_call_succeeds_after_the_kernel_has_refused_its_late_reply(lookup: Delay
             rename_with_flags(lookup.b / "pool/spare", lookup.b / "queue/job", RENAME_EXCHANGE)
             lookup.release_reply()
             opening.result()
+
+
+def test_lookup_keeps_the_entry_of_a_move_whose_end_is_delayed(
+        start_cluster: Callable[..., FaultCluster]) -> None:
+    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
+        lookup = DelayedLookup(start_cluster(mounts=2), executor, "libmove_delay.so")
+        stack.callback(lookup.release_reply)
+        a, b = lookup.a, lookup.b
+
+        def wait_for_path(descriptor: int, name: str) -> None:
+            wait_until(lambda: os.readlink(f"/proc/self/fd/{descriptor}") == str(a / name),
+                       f"descriptor={descriptor} has the path {name}")
+
+        first = stack.enter_context(open_descriptor(a / "queue/job", os.O_DIRECTORY))
+        lookup.hold_moves("shot")
+        with lookup.hold_rename_mutex():
+            (b / "queue/job").rename(b / "done/shot")
+            time.sleep(MOVE_SECONDS)
+        wait_for_path(first, "done/shot")
+        second = stack.enter_context(open_descriptor(a / "done/shot", os.O_DIRECTORY))
+        lookup.release_reply()
+        (b / "done/shot").rename(b / "out/shot")
+        wait_for_path(first, "out/shot")
+        wait_for_path(second, "out/shot")
