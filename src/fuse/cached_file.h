@@ -101,6 +101,8 @@ struct CachedFile {
   std::atomic<pid_t> lock_passer_id = 0;
   // `setattr_count` after the last one that found no O_RDWR handle.
   uint64_t unleased_setattr_count = 0;
+  // The drops of pages that a truncation can have erased only in the store.
+  uint64_t erased_drop_count = 0;
 
   // The kernel's size at the last probe, unless a change has followed it.
   std::optional<uint64_t> kernel_size;

@@ -361,10 +361,14 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
           ? apply_update(request, node, std::move(requested), file,
                          action == TruncationAction::kApplyIfSameSize)
           : file_system.client.get_attributes(inode_id);
-  CO_ASSIGN_OR_RETURN(
-      const proto::Attributes attributes,
-      co_await overwrite.run_mutation(std::move(updating), fields));
-  const struct stat status = request.make_entry(attributes).attr;
+  const Result<proto::Attributes> attributes =
+      co_await overwrite.run_mutation(std::move(updating), fields);
+  if (attributes.has_error()) {
+    if ((fields & FUSE_SET_ATTR_SIZE) != 0)
+      file_system.pages.record_hidden_resize(inode_id, values.st_size);
+    co_return attributes.get_error();
+  }
+  const struct stat status = request.make_entry(attributes.get_value()).attr;
   co_await request.reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
   co_return {};
 }

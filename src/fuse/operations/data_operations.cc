@@ -243,8 +243,13 @@ Task<Result<void>> allocate_range(Request request, fuse_ino_t node, int mode,
       inode_id, offset, (mode & kZeroingModes) != 0 ? length : 0);
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
     const PageScope extension = file_system.pages.begin_resize(inode_id);
-    CO_RETURN_IF_ERROR(
-        co_await client.extend_file(file, offset + length, clears_privileges));
+    const Result<void> extended =
+        co_await client.extend_file(file, offset + length, clears_privileges);
+    if (extended.has_error()) {
+      // It never shrinks the file.
+      file_system.pages.record_hidden_resize(inode_id, kMaxFileSize);
+      co_return extended;
+    }
     co_await file_system.pages.finish_resize(inode_id);
     file_system.kernel_inodes.extend_size(node, offset + length);
   }

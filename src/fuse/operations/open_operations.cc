@@ -113,8 +113,11 @@ Task<Result<OpenedFile>> open_existing_file(Request request,
                                             int flags) {
   CO_RETURN_IF_ERROR(
       co_await check_access(request, attributes, get_required_access(flags)));
-  co_return co_await open_inode(
-      request, static_cast<InodeId>(attributes.inode_id()), flags);
+  const InodeId inode_id{attributes.inode_id()};
+  Result<OpenedFile> opened = co_await open_inode(request, inode_id, flags);
+  if ((flags & O_TRUNC) != 0)
+    request.get_file_system().pages.record_hidden_resize(inode_id, /*size=*/0);
+  co_return std::move(opened);
 }
 
 Result<std::optional<OpenedFile>> convert_to_optional(

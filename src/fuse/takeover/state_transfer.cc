@@ -118,7 +118,10 @@ bool StateTransfer::has_pending_page_work() const {
   pages.leases_.check_for_lapse();
   const auto is_changing = [](const auto& entry) {
     const CachedFile& file = *entry.second;
-    return !file.is_open || file.size_update_count + file.lock_pass_count > 0 ||
+    return !file.is_open ||
+           file.size_update_count + file.lock_pass_count +
+                   file.erased_drop_count >
+               0 ||
            (file.state != State::kNone &&
             (file.state != State::kHeld || file.is_recalled));
   };
