@@ -19,8 +19,11 @@ The socket is recorded before the request, so a fork does not wait for a stopped
 | A search of `/proc/self` in the child | It cannot tell the library's `O_PATH` descriptors from the program's, and `/proc` is gone after `chroot` |
 | A wait without a limit | The `open` of a directory blocks during an outage, and a watchdog's `fork` would hang |
 
-**Cost.** A fork can wait for one lookup of another thread, and once for about 2 s if that is blocked. An `open` that ends in the microseconds of such a fork leaves its
+**Cost.** A fork can wait for one lookup of another thread, and once for about 3 s if that is blocked. An `open` that ends in the microseconds of such a fork leaves its
 descriptor in the child, as the program's own `open` would. A `clone` in inline assembly is not announced.
+
+Beside two threads that kept opening directories and resetting the library, 815 of 2,750 children kept something before the fix, and 0 of 2,418 after it. The slowest `fork` took 8 and 25 ms.
+The first version waited for each blocked thread in turn, which would have multiplied the 3 s by their number.
 
 **Test.** `test_child_inherits_nothing_at_any_step_of_another_thread` suspends a thread after each system call of the library in turn, and forks in four ways. Each fails in every run without the fix.
 `test_calls_are_right_in_handlers_and_children` no longer accepts the message.

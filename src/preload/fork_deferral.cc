@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <ctime>
 
@@ -51,9 +52,17 @@ void begin_fork() {
   if (table == nullptr) return;
   const int saved_errno = errno;
   ++table->pending_fork_count;
-  for (Slot& slot : table->slots) {
-    while (decrement_if_positive(slot.remaining_poll_count))
-      syscall(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, &kPollInterval, nullptr);
+  // A slot that has been zero since then cannot become active.
+  std::array<bool, kSlotCount> is_awaited;
+  is_awaited.fill(true);
+  while (true) {
+    for (size_t index = 0; index < kSlotCount; ++index) {
+      is_awaited[index] =
+          is_awaited[index] &&
+          decrement_if_positive(table->slots[index].remaining_poll_count);
+    }
+    if (std::ranges::count(is_awaited, true) == 0) break;
+    syscall(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, &kPollInterval, nullptr);
   }
   errno = saved_errno;
 }

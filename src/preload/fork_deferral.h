@@ -11,7 +11,7 @@ namespace arenafs::preload {
 bool initialize_fork_deferrals();
 
 // Call them before a fork, and after it in the parent. The first one waits for
-// the active ForkDeferrals, for about 2 s each at most. They keep errno.
+// the active ForkDeferrals, for about 3 s at most. They keep errno.
 void begin_fork();
 void end_fork();
 bool is_fork_pending();
