@@ -14,5 +14,15 @@ another program at the former address.
 
 **Tests.** `consensus/silent_former_block_address_blocks_election` and `ArrayWatermarkStoreTest.ConnectTimeoutSelectsTheAnnouncedAddress`.
 
-**Limit.** A replica that starts while there is no leader has only its snapshot's state. If that precedes the move, it leaves the former address only if connections to it fail.
-An independent test, by a model, showed that with an HTTP server at that address: `consensus/occupied_former_block_address_blocks_start` (N451). Leaving an address after a failed handshake too was not tried.
+## N451: another program at that address
+
+Found by an independent test of that fix, by a model, with an HTTP server at the former address. After a restart of all replicas, no leader was elected.
+
+**Cause.** A replica that starts while there is no leader has only its snapshot's state. If that precedes the move, it left the former address only if TCP connections to it failed.
+
+**Fix.** A connection counts as established only after its handshake. So a listener that is silent, speaks another protocol or has another volume's key is a failure to connect,
+and so is a process of this volume that is no block server.
+
+**Cost.** A paused block server that has no open connection is called at its two addresses in turn, as one that is down already was. If one of them drops packets, the first call after the pause can take 1 s.
+
+**Tests.** `consensus/occupied_former_block_address_blocks_start` and `ArrayWatermarkStoreTest.ForeignListenerSelectsTheAnnouncedAddress`.

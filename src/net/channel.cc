@@ -34,11 +34,15 @@ class CallerConnection {
       co_return;
     }
     if (!result.has_error()) {
+      self->is_established_ = true;
       self->runtime_.spawn(run_writer(self));
       result = co_await self->receive_replies();
     }
     if (!self->is_closed()) COUNT_EVENT("net.connection_failed");
-    self->close(ErrorCode::kUnavailable, result.get_error().message);
+    const bool is_handshake_error = self->stream_ && !self->is_established_;
+    self->close(ErrorCode::kUnavailable,
+                (is_handshake_error ? "cannot connect: handshake: " : "") +
+                    result.get_error().message);
   }
 
   static Task<Result<Reply<Buffer>>> call(
@@ -76,7 +80,7 @@ class CallerConnection {
     }
     co_return make_error(ErrorCode::kTimeout, "call to {} timed out{}",
                          self->address_,
-                         self->stream_ ? "" : ": cannot connect");
+                         self->is_established_ ? "" : ": cannot connect");
   }
 
   bool is_closed() const { return writer_.is_stopped(); }
@@ -158,6 +162,8 @@ class CallerConnection {
   const std::string address_;
   std::unique_ptr<Stream> stream_;
   std::optional<FrameReader> reader_;
+  // Whether the handshake has succeeded.
+  bool is_established_ = false;
   FrameWriter writer_;
   absl::btree_map<uint64_t, PendingCall*> pending_calls_;
 };

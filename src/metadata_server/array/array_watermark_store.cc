@@ -35,6 +35,14 @@ raft::WitnessId get_witness_id(const proto::WitnessState& state) {
   return {state.lun_id(), state.uuid(), state.storage_id()};
 }
 
+// Whether the call has reached no block server of this volume: the address is
+// unreachable, or belongs to another program, volume or role.
+bool is_connection_failure(const Error& error) {
+  return error.code == ErrorCode::kUnauthenticated ||
+         absl::StrContains(error.message, "cannot connect") ||
+         absl::StrContains(error.message, "has no service_id");
+}
+
 }  // namespace
 
 struct ArrayWatermarkStore::Call {
@@ -345,10 +353,8 @@ Task<Result<proto::BlockResponse>> ArrayWatermarkStore::call_server(
     COUNT_EVENT("metadata_server.watermark_raise_failed");
     server.writable_luns.clear();
   }
-  if (!server.is_relayed &&
-      absl::StrContains(reply.get_error().message, "cannot connect")) {
+  if (!server.is_relayed && is_connection_failure(reply.get_error()))
     directory_.record_connection_failure(server.name, server.address);
-  }
   co_return reply.get_error();
 }
 

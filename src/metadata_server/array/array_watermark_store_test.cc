@@ -99,6 +99,30 @@ TEST_F(ArrayWatermarkStoreTest, ConnectTimeoutSelectsTheAnnouncedAddress) {
   EXPECT_TRUE(read_watermark());
 }
 
+TEST_F(ArrayWatermarkStoreTest, ForeignListenerSelectsTheAnnouncedAddress) {
+  SimulatedProcess& foreign = simulation_.start_process("foreign");
+  const auto silent_listener = foreign.get_network().listen("foreign:1");
+  ASSERT_FALSE(foreign.create_object<Server>(foreign, Key{}, "other-volume")
+                   .listen("foreign:2")
+                   .has_error());
+  ASSERT_FALSE(foreign.create_object<Server>(foreign, Key{}, "volume")
+                   .listen("foreign:3")
+                   .has_error());
+  for (const char* address : {"foreign:1", "foreign:2", "foreign:3"}) {
+    SCOPED_TRACE(address);
+    Config config;
+    config.block_servers = {{.name = "first", .address = address},
+                            {.name = "second", .address = "second:1"}};
+    store_ = &process_.create_object<ArrayWatermarkStore>(
+        process_,
+        derive_credentials(Key{}, "volume", {Role::kMetadataServer, "meta"}),
+        config);
+    store_->get_directory().record_announcement("first", "first:1");
+    EXPECT_FALSE(read_watermark());
+    EXPECT_TRUE(read_watermark());
+  }
+}
+
 TEST_F(ArrayWatermarkStoreTest, AnnouncedServerAnswersForAWitness) {
   simulation_.get_network().isolate_machine("first");
   SimulatedProcess& other = simulation_.start_process("other");

@@ -12,8 +12,6 @@ from contextlib import ExitStack
 from administration import choose_address, edit_config
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
-OPEN_BUG = "N451"
-
 
 def start_http_server(address: str, cleanups: ExitStack) -> None:
     host, port = address.split(":")
