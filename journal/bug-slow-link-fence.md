@@ -34,8 +34,24 @@ search had used 4 of the renewal's 6 s, so the renewal arrived, timed out before
 **Cost.** One more connection to each follower whose probes take over 1 s. A link that becomes slow at the moment of the leader change has no such connection yet.
 From half a lease on, no round trip sustains a lease, with or without a leader change.
 
-## Open
+## N292: a rolling restart
 
 An independent test of the standby connections, by a model, restarted the replicas in turn, the leader last, at a round trip of 2.2 s. The mount was fenced in 3 of 3 runs, and in no run at 1.1 or 1.5 s.
-From the code, a follower's restart closes the standby connection, and it reopens only after the short probe's timeout and the slow probe's handshake and reply. Opening both at once was not tried.
-The case is `leases/rolling_restart_on_slow_link_fences_mount`.
+
+**Cause.** A follower's restart closed the standby connection, and the refused probe erased the knowledge that the link is slow. The connection reopened only after the short probe's timeout
+and the slow probe's handshake and reply.
+
+**Fix.** It has two parts, because no mount can be fast enough alone. A refusal in flight, the TCP connection, the handshake, the probe and the renewal take up to four round trips.
+
+- The mount remembers a slow link until a short probe is answered, and opens the slow probe's and the standby connection at once.
+- A leader fences no member that has not renewed with it until two leases after its own process began to listen. That covers four round trips of half a lease. The member's lease ends as before.
+
+| Round trip of 2.8 s, a successor that is elected at its start, 24 simulated runs | |
+|---|--:|
+| The first renewal arrives after | 7.0 to 8.1 s |
+| The same with the round trips of a TCP connection and its refusal, which the simulation omits (computed) | Up to 11.5 s |
+| The earliest fence | 12 s, before 6.2 s |
+
+**Cost.** If a replica is elected within 6 s of its start, as after a restart of all machines, a dead mount keeps its locks and grants for up to 6 s longer. Calls on the slow mount still fail while its lease has lapsed.
+
+**Tests.** `leases/rolling_restart_on_slow_link_fences_mount`, `LeaderChannelTest.RenewalOnSlowLinkReachesARestartedSuccessor` and `FenceControllerTest.DelayOfTheFirstFenceEndsWithARenewal`.

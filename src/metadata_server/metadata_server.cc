@@ -107,6 +107,7 @@ class MetadataServer::Implementation final : public raft::Application {
                        std::bind_front(&Implementation::route_call, this));
     server_.group_connections(Role::kMount);
     CO_RETURN_IF_ERROR(co_await replica_->start());
+    listen_time_ = runtime_.get_time();
     co_return server_.listen(server_config.address);
   }
 
@@ -212,6 +213,10 @@ class MetadataServer::Implementation final : public raft::Application {
                                          watermark_store_, state_, readers_,
                                          term_options);
     term_->proposer.set_initial_trash_seconds(options_.initial_trash_seconds);
+    // A member needs up to four round trips to renew with a process that has
+    // just started, and a round trip of half a lease sustains the lease.
+    term_->fences.delay_first_fences(listen_time_ +
+                                     2 * config_.timers.membership_lease);
     term_->start_tasks();
     runtime_.spawn(metadata_server::run_witness_updates(term_));
     runtime_.spawn(metadata_server::run_lun_moves(term_));
@@ -399,6 +404,7 @@ class MetadataServer::Implementation final : public raft::Application {
   metadata_server::LeaderRelay relay_{runtime_, credentials_, config_};
   metadata_server::ArrayWatermarkStore watermark_store_;
   std::unique_ptr<raft::Replica> replica_;
+  TimePoint listen_time_{};
   // Null unless the replica leads.
   std::shared_ptr<LeaderTerm> term_;
   // Lets a typical command be parsed without an allocation.

@@ -85,8 +85,11 @@ struct Replica {
   Probe slow_probe;
   // Whether the last `probe` has timed out.
   bool is_slow = false;
-  // Whether probe_standby_connection() is running.
-  bool is_standby_probe_pending = false;
+  // Its last reply to a probe or a renewal was too late for `probe`. Unlike
+  // `is_slow`, it outlasts a restart of the replica.
+  bool has_slow_link = false;
+  // The start of the running probe_standby_connection().
+  std::optional<TimePoint> standby_probe_time;
   // Its replies to probes during the current wait of a renewal, since the
   // leader's last reply.
   uint64_t overtaking_reply_count = 0;
@@ -123,6 +126,7 @@ class LeaderChannel::Implementation
         deadline += self->get_time() - wait_time;
     }
     const uint64_t leader_epoch = self->leader_epoch_;
+    Replica& leader = *self->leader_;
     const TimePoint start_time = self->runtime_.get_time();
     const auto position =
         self->add_overdue_time(start_time + get_overdue_delay(request));
@@ -138,13 +142,15 @@ class LeaderChannel::Implementation
     const proto::MetadataRequest& sent_request =
         relayed_request ? *relayed_request : request;
     Result<Reply<proto::MetadataResponse>> reply =
-        co_await self->leader_->lanes[lane].call<proto::MetadataResponse>(
+        co_await leader.lanes[lane].call<proto::MetadataResponse>(
             ServiceId::kMetadata, sent_request, deadline);
     if (!reply.has_error() || !is_transport_error(reply.get_error())) {
       self->reset_overtaking_replies();
       if (request.has_renew()) self->is_renewal_unanswered_ = false;
     }
     if (!reply.has_error()) {
+      if (request.has_renew())
+        leader.has_slow_link = self->get_time() - start_time > kProbeTimeout;
       if (reply.get_value().message.group_version() != self->group_version_ &&
           leader_epoch == self->leader_epoch_) {
         self->start_probe(*self->leader_);
@@ -313,7 +319,9 @@ class LeaderChannel::Implementation
 
   void start_probe(Replica& replica) {
     start_probe(replica, replica.probe);
-    if (replica.is_slow) start_probe(replica, replica.slow_probe);
+    if (replica.is_slow || replica.has_slow_link)
+      start_probe(replica, replica.slow_probe);
+    if (replica.has_slow_link) start_standby_probe(replica);
   }
 
   void start_probe(Replica& replica, Probe& probe) {
@@ -333,13 +341,14 @@ class LeaderChannel::Implementation
     probe.is_pending = false;
     if (&probe == &replica.probe) {
       replica.is_slow = reply.has_error(ErrorCode::kTimeout);
-      // On a fast link nothing probes the standby connection, so it can be
-      // dead.
-      if (!reply.has_error() && &replica != self->last_leader_)
-        replica.lanes[to_integer(Lane::kLeases)].disconnect();
+      if (!reply.has_error()) self->close_standby_connection(replica);
+    } else if (!reply.has_error()) {
+      replica.has_slow_link |= replica.is_slow;
+      self->start_standby_probe(replica);
     } else {
-      self->update_standby_connection(replica, request, !reply.has_error());
-      if (reply.has_error()) co_return;
+      if (&replica != self->leader_ && !self->is_stopped_)
+        replica.lanes[to_integer(Lane::kLeases)].disconnect();
+      co_return;
     }
     if (!reply.has_error()) {
       if (self->is_renewal_unanswered_) ++replica.overtaking_reply_count;
@@ -355,28 +364,36 @@ class LeaderChannel::Implementation
   }
 
   // On a slow link, a handshake after the election would delay the first
-  // renewal beyond the lease. Call it after each slow probe.
-  void update_standby_connection(Replica& replica,
-                                 const proto::MetadataRequest& request,
-                                 bool has_answered) {
-    if (&replica == leader_ || is_stopped_) return;
-    if (!has_answered) {
+  // renewal beyond the lease.
+  void start_standby_probe(Replica& replica) {
+    if (&replica == leader_ || is_stopped_ || replica.standby_probe_time)
+      return;
+    replica.standby_probe_time = get_time();
+    runtime_.spawn(probe_standby_connection(shared_from_this(), replica));
+  }
+
+  // Call it after a reply to a short probe. On a fast link nothing probes the
+  // standby connection, so it can be dead. An overdue probe can have opened it
+  // during a partition.
+  void close_standby_connection(Replica& replica) {
+    replica.has_slow_link = false;
+    const bool is_overdue =
+        replica.standby_probe_time &&
+        get_time() - *replica.standby_probe_time > kProbeTimeout;
+    if (&replica != last_leader_ || (&replica != leader_ && is_overdue))
       replica.lanes[to_integer(Lane::kLeases)].disconnect();
-    } else if (!std::exchange(replica.is_standby_probe_pending, true)) {
-      runtime_.spawn(
-          probe_standby_connection(shared_from_this(), replica, request));
-    }
   }
 
   // Opens the connection, and keeps a firewall from expiring it. A timeout
   // closes it.
   static Task<void> probe_standby_connection(
-      std::shared_ptr<Implementation> self, Replica& replica,
-      proto::MetadataRequest request) {
+      std::shared_ptr<Implementation> self, Replica& replica) {
+    proto::MetadataRequest request;
+    request.mutable_get_replica_status();
     Channel& channel = replica.lanes[to_integer(Lane::kLeases)];
     std::ignore = co_await channel.call<proto::MetadataResponse>(
         ServiceId::kMetadata, request, self->get_time() + kSlowProbeTimeout);
-    replica.is_standby_probe_pending = false;
+    replica.standby_probe_time.reset();
   }
 
   // Only the leader's group removes replicas: that of another can be obsolete.

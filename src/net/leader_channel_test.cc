@@ -50,17 +50,21 @@ class LeaderChannelTest : public testing::Test {
       const std::string name = fmt::format("meta{}", servers_.size());
       servers_.push_back({.name = name, .address = name + ":1"});
       replica.status.set_name(name);
-      replica.process = &simulation_.start_process(name);
-      auto& server = replica.process->create_object<Server>(
-          *replica.process, kClusterKey, "volume");
-      server.add_service<proto::MetadataRequest, proto::MetadataResponse>(
-          ServiceId::kMetadata,
-          std::bind_front(&FakeReplica::handle_request, &replica));
-      EXPECT_FALSE(server.listen(servers_.back().address).has_error());
+      start_replica(replica);
     }
     renew_.mutable_renew();
     poll_.mutable_poll();
     use_cluster_key(kClusterKey);
+  }
+
+  void start_replica(FakeReplica& replica) {
+    replica.process = &simulation_.start_process(replica.status.name());
+    auto& server = replica.process->create_object<Server>(
+        *replica.process, kClusterKey, "volume");
+    server.add_service<proto::MetadataRequest, proto::MetadataResponse>(
+        ServiceId::kMetadata,
+        std::bind_front(&FakeReplica::handle_request, &replica));
+    EXPECT_FALSE(server.listen(replica.status.name() + ":1").has_error());
   }
 
   void use_cluster_key(const Key& key) {
@@ -191,6 +195,32 @@ TEST_F(LeaderChannelTest, RenewalOnSlowLinkReachesSuccessorWithinOneLease) {
         << "term=" << term;
     leader.status.set_is_leader(false);
     leader.process->resume();
+  }
+}
+
+TEST_F(LeaderChannelTest, RenewalOnSlowLinkReachesARestartedSuccessor) {
+  elect_replica(0, /*term=*/1);
+  simulation_.get_network().set_extra_latency("member", 1400ms);
+  member_.spawn(run_renewal_loop());
+  for (uint64_t term = 1; term <= 24; ++term) {
+    simulation_.advance_clock(30s + term * 230ms);
+    FakeReplica& leader = replicas_[(term - 1) % 3];
+    FakeReplica& successor = replicas_[term % 3];
+    successor.process->crash();
+    simulation_.advance_clock(term * 310ms);
+    start_replica(successor);
+    leader.process->crash();
+    leader.status.set_is_leader(false);
+    elect_replica(term % 3, term + 1);
+    successor.renewal_count = 0;
+    // Three round trips. The simulation connects without one.
+    EXPECT_TRUE(simulation_.wait_until(
+        [&] { return successor.renewal_count > 0; }, 8400ms))
+        << "term=" << term;
+    EXPECT_TRUE(simulation_.wait_until(
+        [&] { return successor.renewal_count > 1; }, kLease))
+        << "term=" << term;
+    start_replica(leader);
   }
 }
 

@@ -26,11 +26,16 @@ void FenceController::add_member(Generation generation, TimePoint now,
              .is_mount = is_mount});
 }
 
+void FenceController::delay_first_fences(TimePoint time) {
+  for (auto& [generation, member] : members_) member.min_fence_time = time;
+}
+
 bool FenceController::renew_lease(Generation generation, TimePoint now) {
   Member& member = members_.at(generation);
   if (member.state != State::kLive) return false;
   member.renewal_time = now;
   member.lease = timers_.membership_lease;
+  member.min_fence_time = TimePoint::min();
   member.fence_delay_end.reset();
   return true;
 }
@@ -62,7 +67,7 @@ std::vector<FenceDecision> FenceController::collect_fences(TimePoint now) {
   delay_mass_expiry(now);
   std::vector<Generation> expired_generations;
   for (const auto& [generation, member] : members_) {
-    if (member.state == State::kLive &&
+    if (member.state == State::kLive && now >= member.min_fence_time &&
         health_.get_healthy_duration(member.renewal_time, now) >=
             add_drift_margin(member.lease)) {
       expired_generations.push_back(generation);

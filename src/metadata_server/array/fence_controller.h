@@ -35,6 +35,9 @@ class FenceController {
   void add_member(Generation generation, TimePoint now,
                   Duration inherited_lease = {}, bool is_mount = true);
   void remove_member(Generation generation) { members_.erase(generation); }
+  // No current member is fenced for its silence before `time`, unless it renews
+  // first. Its lease ends as usual.
+  void delay_first_fences(TimePoint time);
 
   // The following methods require a member that was added and not removed.
 
@@ -74,6 +77,8 @@ class FenceController {
     // replies.
     TimePoint inherited_expiry;
     bool is_mount = true;
+    // From delay_first_fences() until the member's next renewal.
+    TimePoint min_fence_time = TimePoint::min();
     // Set from a mass silence until the member's next renewal.
     std::optional<TimePoint> fence_delay_end;
     TimePoint lock_waiter_expiry = TimePoint::min();

@@ -73,6 +73,18 @@ TEST_F(FenceControllerTest, LoneSilentMemberIsFencedAfterLeaseAndMargin) {
   EXPECT_FALSE(controller_.renew_lease(Generation{1}, now_));
 }
 
+TEST_F(FenceControllerTest, DelayOfTheFirstFenceEndsWithARenewal) {
+  const TimePoint start_time = now_;
+  controller_.delay_first_fences(start_time + 12s);
+  ASSERT_TRUE(controller_.renew_lease(Generation{1}, now_));
+  silence_members(2);
+  run_for(7s);
+  EXPECT_TRUE(fence_times_.contains(1));
+  EXPECT_TRUE(controller_.is_expired(Generation{2}, now_));
+  run_for(7s);
+  EXPECT_EQ(fence_times_[2] - start_time, 12s);
+}
+
 TEST_F(FenceControllerTest, SilenceBelowTenPercentDelaysNoFence) {
   silence_members(11);
   run_for(7s);

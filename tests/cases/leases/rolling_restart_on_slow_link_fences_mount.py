@@ -11,7 +11,6 @@ import time
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import FORWARD, Policy
 
-OPEN_BUG = "N292"
 NEEDS_IDLE_MACHINE = True
 
 
