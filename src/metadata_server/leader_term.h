@@ -13,6 +13,7 @@
 #include "metadata_server/array/grant_scheduler.h"
 #include "metadata_server/array/lun_feed.h"
 #include "metadata_server/array/move_controller.h"
+#include "metadata_server/array/quarantine_extensions.h"
 #include "metadata_server/coherence/cache_coherence.h"
 #include "metadata_server/coherence/shared_page_leases.h"
 #include "metadata_server/lock_wait_graph.h"
@@ -89,6 +90,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   LeaderHealth health;
   FenceController fences;
   MoveController moves{health, timers.failback_delay, runtime.get_time()};
+  QuarantineExtensions quarantine_extensions;
   SessionTable sessions;
   CacheCoherence coherence;
   WriteLeaseQueue lease_queue;

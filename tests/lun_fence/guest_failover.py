@@ -45,11 +45,13 @@ def cluster(create_cluster, array, hosts):
     return cluster
 
 
-def wait_for_owners(cluster, *expected_owners):
+def wait_for_owners(cluster, *expected_owners, allows_withheld_space=False):
+    """A fenced server that has not reported its drain keeps its arenas for 120 s."""
     def has_fenced_all_earlier_owners():
         status = cluster.get_status()
         luns = [(lun["server"], lun["unfenced_servers"]) for lun in status.get("luns", [])]
-        return luns == [(name, []) for name in expected_owners] and status["withheld_bytes"] == 0
+        return luns == [(name, []) for name in expected_owners] and (
+            allows_withheld_space or status["withheld_bytes"] == 0)
 
     wait_until(has_fenced_all_earlier_owners, f"only {expected_owners} could write")
 
@@ -83,7 +85,7 @@ def test_luns_move_and_no_write_of_the_old_owner_lands(array, cluster):
         cluster.wait_for_stalled_call("block-0")
         cluster.pause("block-0")
         assert writer.wait(150) == 0
-        wait_for_owners(cluster, "block-1", "block-1")
+        wait_for_owners(cluster, "block-1", "block-1", allows_withheld_space=True)
         contents |= write_frames(cluster, "second") | {"held": held_data}
         expected_hashes = hash_arenas(array)
     cluster.resume("block-0")
@@ -92,8 +94,9 @@ def test_luns_move_and_no_write_of_the_old_owner_lands(array, cluster):
 
     cluster.kill("block-1")
     contents |= write_frames(cluster, "third")
-    wait_for_owners(cluster, "block-0", "block-0")
+    wait_for_owners(cluster, "block-0", "block-0", allows_withheld_space=True)
     cluster.start()
+    cluster.run_command("lun", "move", 1, "--reuse-space")
     wait_for_owners(cluster, "block-0", "block-1")
     verify_frames(cluster, contents)
 
@@ -104,7 +107,7 @@ def test_lost_connections_and_reservations_cause_no_error(array, hosts, cluster)
     hosts[0].proxies.set_policy(HOLD)
     try:
         contents |= write_frames(cluster, "second")
-        wait_for_owners(cluster, "block-1", "block-1")
+        wait_for_owners(cluster, "block-1", "block-1", allows_withheld_space=True)
         expected_hashes = hash_arenas(array)
     finally:
         hosts[0].proxies.set_policy(FORWARD)
@@ -113,7 +116,7 @@ def test_lost_connections_and_reservations_cause_no_error(array, hosts, cluster)
 
     hosts[0].send_path_message("fail_path")
     contents |= write_frames(cluster, "failed-paths")
-    wait_for_owners(cluster, "block-1", "block-1")
+    wait_for_owners(cluster, "block-1", "block-1", allows_withheld_space=True)
     hosts[0].send_path_message("reinstate_path")
     wait_for_owners(cluster, "block-0", "block-1")
 

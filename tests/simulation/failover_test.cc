@@ -74,6 +74,26 @@ class FailoverTest : public testing::TestWithParam<uint64_t> {
     return start_path_fault(scenario_->simulation, fault, server_name,
                             mount_names);
   }
+  // The writers whose arenas are in quarantine, on both LUNs.
+  int count_unreleased_writers() const {
+    return get_lun(LunId{0}).unfenced_writers_size() +
+           get_lun(LunId{1}).unfenced_writers_size();
+  }
+  // Frees the space of hold_write(), and writes without filling the volume.
+  void replace_held_file() {
+    Node& client = *scenario_->clients[0];
+    ASSERT_FALSE(scenario_->cluster
+                     .run_task(client, client.client->remove_entry(
+                                           {.name = "held"},
+                                           /*is_directory=*/false))
+                     .has_error());
+    scenario_->simulation.advance_clock(1s);
+    ASSERT_FALSE(scenario_->publish(client, "new", 2 * kMiB).has_error());
+  }
+  void clear_reservation_of_block0() {
+    scenario_->simulation.get_disk("block0").set_write_protected("/lun0",
+                                                                 false);
+  }
   // Also fences a member, and expects the confirmation.
   void expect_no_unfenced_writer(Duration timeout) {
     scenario_->cluster.request_fence("client0");
@@ -120,7 +140,10 @@ TEST_P(FailoverTest, FramesStayWithinTheirLimitAndTheLunReturns) {
       EXPECT_LE(publish_frames("new") / 1ms, includes_leader ? 5000 : 3000);
       scenario.simulation.advance_clock(6s);
       EXPECT_EQ(get_lun(LunId{0}).server_name(), "block1");
-      EXPECT_EQ(get_lun(LunId{0}).unfenced_writers_size(), 0);
+      // Only a successful fence attests it here.
+      const proto::Lun lun = get_lun(LunId{0});
+      EXPECT_TRUE(std::ranges::all_of(lun.unfenced_writers(),
+                                      &proto::UnfencedWriter::is_attested_off));
 
       scenario.simulation.get_network().heal();
       for (Node* node : nodes) {
@@ -174,7 +197,11 @@ TEST_P(FailoverTest, ServerWhoseStorageStaysAwayIsFenced) {
     publish_frames("old");
     const auto end_fault = start_fault(fault);
     publish_frames("new");
-    expect_no_unfenced_writer(15s);
+    scenario.cluster.request_fence("client0");
+    EXPECT_TRUE(scenario.cluster.wait_until(
+        [&] { return scenario.get_confirmed_fence_count() > 0; }, 15s));
+    EXPECT_TRUE(scenario.cluster.wait_until(
+        [&] { return count_unreleased_writers() == 0; }, 121s));
     end_fault();
     EXPECT_EQ(scenario.finish_run(), "");
   }
@@ -223,6 +250,68 @@ TEST_P(FailoverTest, HeldWriteDoesNotLandInReusedSpace) {
     release_write();
     EXPECT_EQ(scenario.finish_run(), "");
   }
+}
+
+TEST_P(FailoverTest, HeldWriteIsHarmlessAfterTheLossOfTheReservation) {
+  for (const bool changes_leader : {false, true}) {
+    Scenario& scenario = start_cluster(FenceMethod::kScsi);
+    hold_write();
+    scenario.simulation.advance_clock(1s);
+    if (changes_leader) {
+      Node& leader = *scenario.cluster.find_leader();
+      leader.process->crash();
+      scenario.simulation.advance_clock(5s);
+      scenario.cluster.start_node(leader);
+    }
+    replace_held_file();
+    clear_reservation_of_block0();
+    release_write();
+    EXPECT_TRUE(scenario.cluster.wait_until(
+        [&] { return count_unreleased_writers() == 0; }, 3s));
+    EXPECT_EQ(scenario.finish_run(), "");
+  }
+}
+
+TEST_P(FailoverTest, QuarantineLastsWhileTheFencedServerReportsARequest) {
+  Scenario& scenario = start_cluster(FenceMethod::kScsi);
+  hold_write();
+  scenario.block_servers[0]->process->resume();
+  scenario.simulation.advance_clock(150s);
+  replace_held_file();
+  clear_reservation_of_block0();
+  release_write();
+  EXPECT_TRUE(scenario.cluster.wait_until(
+      [&] { return count_unreleased_writers() == 0; }, 3s));
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(FailoverTest, QuarantineOfADeadServerEndsByItself) {
+  Scenario& scenario = start_cluster(FenceMethod::kScsi);
+  publish_frames("old");
+  scenario.simulation.lose_power("block0");
+  scenario.cluster.request_fence("client0");
+  EXPECT_TRUE(scenario.cluster.wait_until(
+      [&] { return scenario.get_confirmed_fence_count() > 0; }, 3s));
+  scenario.simulation.advance_clock(115s);
+  EXPECT_EQ(count_unreleased_writers(), 1);
+  scenario.simulation.advance_clock(10s);
+  EXPECT_EQ(count_unreleased_writers(), 0);
+  scenario.cluster.start_node(*scenario.block_servers[0]);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(FailoverTest, ShortageEndsTheQuarantineOfAFencedServer) {
+  Scenario& scenario = start_cluster(FenceMethod::kScsi);
+  publish_frames("old");
+  scenario.simulation.lose_power("block0");
+  scenario.simulation.advance_clock(5s);
+  ASSERT_EQ(count_unreleased_writers(), 1);
+  const Duration start_time = scenario.simulation.get_time();
+  fill_volume();
+  EXPECT_LT(scenario.simulation.get_time() - start_time, 30s);
+  EXPECT_EQ(count_unreleased_writers(), 0);
+  scenario.cluster.start_node(*scenario.block_servers[0]);
+  EXPECT_EQ(scenario.finish_run(), "");
 }
 
 TEST_P(FailoverTest, HeldWriteDoesNotLandAfterTheFenceOfItsMember) {

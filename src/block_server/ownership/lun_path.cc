@@ -16,10 +16,12 @@ constexpr Duration kLockRetryInterval = 20ms;
 }  // namespace
 
 Task<Result<void>> send_lun_release(LeaderChannel& leader, LunId lun_id,
-                                    uint64_t incarnation, TimePoint deadline) {
+                                    uint64_t incarnation, TimePoint deadline,
+                                    bool extends_quarantine) {
   proto::MetadataRequest request;
   request.mutable_release_lun()->set_lun_id(to_integer(lun_id));
   request.mutable_release_lun()->set_incarnation(incarnation);
+  request.mutable_release_lun()->set_extends_quarantine(extends_quarantine);
   CO_RETURN_IF_ERROR(co_await leader.call(request, deadline));
   co_return {};
 }
@@ -31,6 +33,7 @@ LunPath::LunPath(Runtime& runtime, LeaderChannel& leader,
       leader_(leader),
       lun_id_(lun.id),
       fence_(std::move(fence)),
+      relies_on_storage_(lun.fence != FenceMethod::kProcess),
       route_received_(runtime) {
   description_.set_server_name(server.name);
   description_.set_server_address(server.address);
@@ -94,8 +97,10 @@ Task<void> LunPath::fence_writer(proto::UnfencedWriter writer) {
     result = co_await fence_->fence_writer(writer.path().identity());
   }
   if (!result.has_error()) {
-    result = co_await send_lun_release(leader_, lun_id_, writer.incarnation(),
-                                       runtime_.get_time() + kMaxServerWait);
+    result = co_await send_lun_release(
+        leader_, lun_id_, writer.incarnation(),
+        runtime_.get_time() + kMaxServerWait,
+        /*extends_quarantine=*/!has_drained && relies_on_storage_);
   }
   // The store refuses a release that the writer itself has already sent.
   if (result.has_error()) {

@@ -10,9 +10,11 @@
 
 namespace arenafs::block {
 
-// States that no write of `incarnation` can land any more.
+// States that no write of `incarnation` can land any more. See ReleaseLun for
+// `extends_quarantine`.
 Task<Result<void>> send_lun_release(LeaderChannel& leader, LunId lun_id,
-                                    uint64_t incarnation, TimePoint deadline);
+                                    uint64_t incarnation, TimePoint deadline,
+                                    bool extends_quarantine = false);
 
 // This server's path to a LUN that has a fence method: its registration at the
 // storage, the committed route, and the fences that the leader orders.
@@ -62,6 +64,8 @@ class LunPath {
   LeaderChannel& leader_;
   const LunId lun_id_;
   const std::unique_ptr<LunFence> fence_;
+  // Only the method `process` observes the end of the fenced writes.
+  const bool relies_on_storage_;
   proto::LunPath description_;
   std::string released_identity_;
   proto::Lun route_;

@@ -59,6 +59,8 @@ proto::WatchPaths::Path StoreFollower::describe_path_health() const {
   health.set_is_usable(!is_refused_ && !path_->is_registration_lost() &&
                        find_storage_problem().empty());
   health.set_has_slow_storage(has_slow_storage());
+  health.set_has_undrained_request(!is_open_ && table_.get_drained_index() <
+                                                    table_.get_log_index());
   health.set_storage_idle_ms(static_cast<uint32_t>(
       std::min<int64_t>(disk_.get_probe_idle_duration() / 1ms, UINT32_MAX)));
   return health;

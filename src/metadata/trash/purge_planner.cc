@@ -47,7 +47,9 @@ bool awaits_reclaim(const State& state, const TrashRow& row,
 
 void select_first_entries(const State& state, const PurgeConditions& conditions,
                           std::vector<TrashId>& ids) {
-  const UsableSpace space = compute_usable_space(state);
+  UsableSpace space = compute_usable_space(state);
+  space.withheld_bytes -=
+      std::min(space.withheld_bytes, conditions.releasable_bytes);
   uint64_t excess_bytes = compute_excess_bytes(
       space.get_required_bytes() + conditions.unreleased_bytes,
       space.capacity_bytes);

@@ -20,6 +20,8 @@ struct PurgeConditions {
   bool waits_for_reclaims = false;
   // Unused, but in grants that a waiting writer cannot get.
   uint64_t unreleased_bytes = 0;
+  // Withheld, but only until a writer waits for space.
+  uint64_t releasable_bytes = 0;
   // Sets of LUNs that waiting writers cannot or do not use.
   std::vector<LunSet> avoided_luns;
 };

@@ -107,6 +107,13 @@ Task<Response> execute_for_incarnation(LeaderTerm& term,
     CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
     CO_RETURN_IF_ERROR(check_sender());
   }
+  if (command.release_lun().extends_quarantine()) {
+    if (const auto lun = term.state.find_lun(lun_id)) {
+      term.quarantine_extensions.record_fence(*lun, incarnation,
+                                              term.runtime.get_time());
+    }
+    co_return proto::MetadataResponse();
+  }
   CO_ASSIGN_OR_RETURN(
       AppliedCommand applied,
       co_await term.proposer.execute_command(std::move(command)));

@@ -29,6 +29,27 @@ std::vector<proto::Lun> describe_all_luns(const LeaderTerm& term) {
   return luns;
 }
 
+Task<Result<void>> end_quarantine(LeaderTerm& term, uint32_t lun_id,
+                                  uint64_t incarnation) {
+  if (!term.is_active()) co_return make_not_leader_error();
+  spdlog::info("LUN {}: ending the quarantine of the fenced incarnation={}",
+               lun_id, incarnation);
+  proto::Command command;
+  command.mutable_release_lun()->set_lun_id(lun_id);
+  command.mutable_release_lun()->set_incarnation(incarnation);
+  CO_ASSIGN_OR_RETURN(
+      const AppliedCommand applied,
+      co_await term.proposer.execute_command(std::move(command)));
+  CO_RETURN_IF_ERROR(applied.result);
+  co_return {};
+}
+
+bool is_space_short(const LeaderTerm& term) {
+  const Duration shortage = term.space.get_longest_shortage();
+  return shortage >= QuarantineExtensions::kShortageTimeout ||
+         (shortage > Duration() && term.space.has_no_free_bytes());
+}
+
 }  // namespace
 
 proto::MetadataResponse serve_unreachable_servers(
@@ -65,6 +86,8 @@ Task<Response> serve_watch_paths(LeaderTerm& term, const Principal& principal,
     if (const auto lun = term.state.find_lun(LunId{path.lun_id()})) {
       term.moves.record_heartbeat(*lun, principal.name, path, start_time);
     }
+    term.quarantine_extensions.record_heartbeat(principal.name, path,
+                                                start_time);
   }
   term.moves.record_link_load(principal.name, request.link_load(), start_time);
   term.moves.record_ended_boots(request);
@@ -83,12 +106,14 @@ Task<Response> serve_watch_paths(LeaderTerm& term, const Principal& principal,
   for (const proto::WatchPaths::Path& path : request.paths()) {
     std::optional<proto::Lun> lun = term.state.find_lun(LunId{path.lun_id()});
     if (!lun) continue;
+    proto::LunRoute& route = *response.add_lun_routes();
+    // A fenced writer that has drained still releases itself.
+    *route.mutable_lun() = *lun;
+    term.quarantine_extensions.remove_fenced_writers(*lun);
     if (luns.empty() && !lun->unfenced_writers().empty())
       luns = describe_all_luns(term);
-    proto::LunRoute& route = *response.add_lun_routes();
     route.set_incarnation_to_fence(term.moves.select_writer_to_fence(
         *lun, luns, principal.name, is_urgent, term.runtime.get_time()));
-    *route.mutable_lun() = std::move(*lun);
   }
   co_return response;
 }
@@ -106,6 +131,10 @@ Task<Result<void>> change_lun_route(LeaderTerm& term,
   if (request.has_new_owner() && !applied.result.has_error()) {
     COUNT_EVENT("metadata_server.lun_moved");
   }
+  if (request.fences_unregistered_writers() && term.is_active()) {
+    if (const auto lun = term.state.find_lun(LunId{request.lun_id()}))
+      term.quarantine_extensions.waive_extensions(*lun);
+  }
   term.lun_feed.wake_watchers(LunId{request.lun_id()});
   term.lun_feed.wake_watchers(kRouteFeedId);
   CO_RETURN_IF_ERROR(applied.result);
@@ -120,6 +149,12 @@ Task<void> run_lun_moves(std::shared_ptr<LeaderTerm> term) {
       luns.push_back(metadata::describe_lun(lun_id, row));
     }
     std::vector<Task<Result<void>>> commits;
+    QuarantineExtensions::Plan plan = term->quarantine_extensions.plan_changes(
+        luns, is_space_short(*term), term->runtime.get_time());
+    for (proto::ChangeLunRoute& attestation : plan.attestations)
+      commits.push_back(change_lun_route(*term, std::move(attestation)));
+    for (const auto& [lun_id, incarnation] : plan.releases)
+      commits.push_back(end_quarantine(*term, lun_id, incarnation));
     for (proto::ChangeLunRoute& change :
          term->moves.plan_changes(luns, term->runtime.get_time())) {
       commits.push_back(change_lun_route(*term, std::move(change)));

@@ -105,6 +105,12 @@ metadata::QueryOutcome run_query(LeaderTerm& term,
 Task<void> resolve_grant_refusal(LeaderTerm& term, Generation generation,
                                  metadata::LunSet excluded_luns,
                                  AppliedCommand& applied, TimePoint deadline) {
+  // The shortage ends the extensions.
+  if (applied.result.has_error(ErrorCode::kNoSpace) &&
+      term.quarantine_extensions.list_luns().any()) {
+    applied.result =
+        make_error(ErrorCode::kWouldBlock, "the free arenas are in quarantine");
+  }
   if (!applied.result.has_error(ErrorCode::kWouldBlock)) {
     term.space.end_shortage(generation);
     co_return;
@@ -122,7 +128,7 @@ Task<void> resolve_grant_refusal(LeaderTerm& term, Generation generation,
   }
   const bool is_full = co_await term.space.wait_until_full(
       generation, excluded_luns, applied.log_index, deadline);
-  if (is_full) {
+  if (is_full && term.quarantine_extensions.list_luns().none()) {
     COUNT_EVENT("metadata_server.array_full");
     applied.result = make_error(
         ErrorCode::kNoSpace, "no arena has free space, and none can be freed");

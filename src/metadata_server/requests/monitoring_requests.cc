@@ -29,6 +29,8 @@ void record_activity(LeaderTerm& term, const proto::Renew& request) {
 proto::ClusterStatus describe_cluster(const LeaderTerm& term) {
   proto::ClusterStatus status = term.state.get_status();
   term.shared_trash.correct_usage(*status.mutable_usage());
+  for (proto::Lun& lun : *status.mutable_luns())
+    term.quarantine_extensions.remove_fenced_writers(lun);
   const raft::ReplicaStatus replica_status = term.replica.get_status();
   status.set_leader(replica_status.leader_name);
   status.set_term(replica_status.term);
