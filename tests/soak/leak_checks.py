@@ -1,13 +1,16 @@
 """Detects leaked space, inodes, leases, memory, threads and descriptors."""
 
 import contextlib
+import math
 import os
 import re
 import statistics
 import threading
 from collections import Counter, defaultdict
+from collections.abc import Collection
 from pathlib import Path
 
+from event_counts import read_event_count
 from feature_load import remove_entries
 from harness import TIMEOUT_SECONDS, wait_until
 
@@ -20,6 +23,11 @@ GROWTH_TOLERANCES = {"memory_kib": (4096, 0.1), "thread_count": (4, 0), "descrip
 # Of one mount to one block server: five for writes and five for other requests (ServerConnections).
 # Six of them are opened on demand, at any time of a run.
 MAX_ARRAY_CONNECTION_COUNT = 10
+# The fraction applies to at most this much of a mount's memory, so that larger caches allow no
+# larger leak.
+MAX_MOUNT_BASE_KIB = 48 * 1024
+# The state in /proc/net/tcp. A socket in another state, such as CLOSE_WAIT, is a plain descriptor.
+TCP_ESTABLISHED = "01"
 # The fields of `status` that count deleted data.
 RETENTION_KEYS = ("trash_entry_count", "trash_bytes", "snapshot_count", "snapshot_bytes")
 
@@ -32,7 +40,7 @@ def read_resource_usage(pid):
 
 
 def list_remote_ports(pid: int) -> list[int]:
-    """Returns the remote port of each IPv4 TCP socket of `pid`, or nothing if it has exited."""
+    """Returns the remote port of each established IPv4 connection of `pid`, if it still runs."""
     targets = set()
     try:
         for path in Path(f"/proc/{pid}/fd").iterdir():
@@ -42,7 +50,8 @@ def list_remote_ports(pid: int) -> list[int]:
     except (FileNotFoundError, ProcessLookupError):
         return []
     # The table can repeat a row while other sockets open.
-    ports_by_inode = {row[9]: int(row[2].split(":")[1], 16) for row in rows}
+    ports_by_inode = {row[9]: int(row[2].split(":")[1], 16) for row in rows
+                      if row[3] == TCP_ESTABLISHED}
     return [port for inode, port in ports_by_inode.items() if f"socket:[{inode}]" in targets]
 
 
@@ -55,6 +64,19 @@ def count_array_connections(cluster, server_names_by_port: dict[int, str]) -> Co
                           for port in list_remote_ports(cluster.get_pid(name))
                           if port in server_names_by_port)
     return counts
+
+
+def assert_connections_have_channels(cluster, mount_name: str, server_ports: Collection[int],
+                                     timeout: float = TIMEOUT_SECONDS) -> None:
+    """Each channel of a mount has at most one connection. A probe adds one for a moment."""
+    def has_enough_channels() -> bool:
+        ports = list_remote_ports(cluster.get_pid(mount_name))
+        connection_count = sum(port in server_ports for port in ports)
+        channel_count = read_event_count(cluster, "client.array_channel_created", mount_name)
+        print(f"{mount_name}: {connection_count=} {channel_count=}")
+        return connection_count <= channel_count
+
+    wait_until(has_enough_channels, f"each connection of {mount_name} had a channel", timeout)
 
 
 def read_role(cluster, name):
@@ -122,13 +144,14 @@ class ResourceMonitor:
             roles = list_common_roles(quarters[1]) & list_common_roles(quarters[3])
             assert roles, f"{name} had no role in both quarters"
             amount, fraction = GROWTH_TOLERANCES[resource]
+            max_base = MAX_MOUNT_BASE_KIB if name.startswith("mount-") else math.inf
             for role in sorted(roles):
                 medians = [statistics.median_low(
                     [value for other_role, value in quarter if other_role == role] or [0])
                     for quarter in quarters]
                 print(f"{name} {role} {resource}: medians={medians}",
                       f"maximum={max(value for _, value in samples)}")
-                if medians[3] > medians[1] * (1 + fraction) + amount:
+                if medians[3] > medians[1] + min(medians[1], max_base) * fraction + amount:
                     leaks.append((name, resource))
         return leaks + self._list_connection_leaks()
 

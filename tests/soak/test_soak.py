@@ -13,7 +13,8 @@ from itertools import islice, repeat
 import pytest
 from fault_cluster import FaultCluster
 from history_run import HistoryRun
-from leak_checks import ResourceMonitor, assert_no_leaked_space, count_array_connections, read_role
+from leak_checks import (ResourceMonitor, assert_connections_have_channels, assert_no_leaked_space,
+                         count_array_connections, read_role)
 from soak_harness import BLOCK_SERVER_COUNT, MIN_MOUNT_COUNT, SoakHarness
 
 pytestmark = pytest.mark.long
@@ -59,12 +60,14 @@ def test_soak(soak_cluster, seed, has_faults):
         rounds = harness.generate_rounds() if has_faults else repeat(([], 10))
         names = harness.long_lived_names if has_faults else soak_cluster.get_names()
         deadline = time.monotonic() + float(os.environ.get("ARENAFS_SOAK_SECONDS", 3600))
-        count_connections = partial(count_array_connections, soak_cluster,
-                                    harness.get_server_names_by_port())
+        server_names_by_port = harness.get_server_names_by_port()
+        count_connections = partial(count_array_connections, soak_cluster, server_names_by_port)
         with ResourceMonitor({name: soak_cluster.get_pid(name) for name in names},
                              partial(read_role, soak_cluster), count_connections) as monitor:
             while time.monotonic() < deadline:
                 harness.run_round(*next(rounds))
         leaks = monitor.list_leaks()
+        for name in set(names).intersection(soak_cluster.get_names("mount-")):
+            assert_connections_have_channels(soak_cluster, name, server_names_by_port)
     assert not leaks
     assert bool(soak_cluster.get_status()["fence_count"]) == has_faults

@@ -11,10 +11,12 @@ from collections import Counter
 import feature_load
 import pytest
 import restore_load
+from event_counts import read_event_count
 from file_agent import FileAgent
 from harness import TIMEOUT_SECONDS, wait_until
-from leak_checks import (ResourceMonitor, assert_no_leaked_space, delete_all_files,
-                         get_volume_usage, list_remote_ports, wait_for_empty_volume)
+from leak_checks import (ResourceMonitor, assert_connections_have_channels, assert_no_leaked_space,
+                         delete_all_files, get_volume_usage, list_remote_ports,
+                         wait_for_empty_volume)
 
 LEAKING_PROGRAM = """
 import os, sys, threading
@@ -75,6 +77,35 @@ def test_remote_ports_include_only_open_connections():
         with socket.create_connection(address), socket.create_connection(address):
             assert list_remote_ports(os.getpid()).count(address[1]) == 2
         assert address[1] not in list_remote_ports(os.getpid())
+
+
+def test_remote_ports_omit_a_connection_that_the_peer_closed():
+    with (socket.create_server(("127.0.0.1", 0)) as listener,
+          socket.create_connection(listener.getsockname()) as connection):
+        listener.accept()[0].close()
+        assert connection.recv(1) == b""
+        assert listener.getsockname()[1] not in list_remote_ports(os.getpid())
+
+
+@pytest.mark.parametrize("growth_mib, expected_leaks", [(8, []), (9, [("mount-0", "memory_kib")])])
+def test_large_mount_has_no_larger_tolerance(monkeypatch, growth_mib, expected_leaks):
+    monitor = ResourceMonitor({"mount-0": 0})
+    for size_mib in 10 * [200] + 10 * [200 + growth_mib]:
+        monkeypatch.setattr("leak_checks.read_resource_usage",
+                            lambda _: {"memory_kib": size_mib * 1024, "descriptor_count": 0})
+        monitor.take_sample()
+    assert monitor.list_leaks() == expected_leaks
+
+
+def test_channel_check_fails_with_one_further_connection(start_cluster, monkeypatch):
+    cluster = start_cluster(mounts=1, metadata_servers=1, block_servers=1)
+    (cluster.get_mount_path(0) / "file").write_bytes(bytes(1 << 20))
+    port = int(cluster.load_config()["block_servers"][0]["address"].rsplit(":", 1)[1])
+    assert_connections_have_channels(cluster, "mount-0", [port])
+    channel_count = read_event_count(cluster, "client.array_channel_created")
+    monkeypatch.setattr("leak_checks.list_remote_ports", lambda _: (channel_count + 1) * [port])
+    with pytest.raises(AssertionError, match="had a channel"):
+        assert_connections_have_channels(cluster, "mount-0", [port], timeout=0.1)
 
 
 def test_space_check_fails_while_an_unlinked_file_is_open(start_cluster):

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/counter.h"
+
 namespace arenafs {
 namespace {
 
@@ -68,6 +70,7 @@ ServerConnections::Connection& ServerConnections::select_connection(
   Connection& connection =
       *std::ranges::min_element(candidates, {}, &Connection::call_count);
   if (!connection.channel) {
+    COUNT_EVENT("client.array_channel_created");
     connection.channel =
         std::make_unique<Channel>(runtime_, credentials_, address_);
   }
