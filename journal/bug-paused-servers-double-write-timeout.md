@@ -18,8 +18,6 @@ Probing after the first timeout would save 6 s. It was rejected on paper: one ti
 The same test found that `lun remove` moved nothing beside a paused server. A pass ended at its first timeout, after 30 s, and the next one joined as a new member, which had forgotten that server.
 A move now repeats its upload elsewhere, after 3 s at first. The case is `luns/lun_remove_repeats_paused_target`.
 
-## Open (N452)
+## Stalled disks
 
-An independent test of that fix, by a model, stalled the disks of 7 of 8 servers. Those still answer a probe, and one that has had no write shows no backlog, so the timeouts double as before. With three of four servers stalled, one of five runs failed too.
-No fix was tried. A constant timeout would repeat the writes of a [uniformly slow array](bug-slow-array-fails-close.md) without end. It could double only once a server has timed out twice.
-The case is `writes/stalled_disks_double_write_timeout`.
+Servers whose disks have stalled still answer the probe. See [that bug](bug-stalled-disks-fail-close.md).

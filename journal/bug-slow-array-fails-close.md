@@ -40,7 +40,7 @@ The runs before had 60 s of load, and those after 200 s.
 
 **A regression.** An independent test of that fix, by a model, let disks stall and recover. The mount took the ended stall for a long call for 120 s, so it left the next stalled server after 30 s instead of 3,
 and with three of four stalled, `close` gave EIO. A call now counts only if the backlog outlasts it, so a server that recovers under other mounts' load can still be misjudged.
-`writes/ended_stall_delays_resend` shows the bug. The script with four servers passed 5 of 5 runs with the fix, but is no test: its control failed once, as in [N452](bug-paused-servers-double-write-timeout.md#open-n452).
+`writes/ended_stall_delays_resend` shows the bug. [A later fix](bug-stalled-disks-fail-close.md) limits the long wait to the first server.
 
 That case passed nine runs, and then failed in CI with 30 s, so **the regression remains (N454)**, and the case is expected to fail. A second attempt required two long calls in sequence on one LUN.
 It failed `EvenlySlowServersFailNoClose/BufferedDisk` in 12 of 20 seeds, and was dropped. The fix of the slow array stays, because that bug failed `close` with no fault, and this one needs two stalls and no standby.
