@@ -47,6 +47,13 @@ OpenedFile add_handle(ClientComponents& client, Operation operation,
   return {pointer, std::move(attributes)};
 }
 
+// Ends the write lease that a create of `generation` can have acquired.
+void report_created_lease(ClientComponents& client, Generation generation,
+                          InodeId inode_id) {
+  const std::shared_ptr<OpenInode> inode = client.inodes.acquire(inode_id);
+  client.inodes.get_writer(inode).report_unknown_lease(generation);
+}
+
 Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
                                 bool is_closing, CallerId caller_id,
                                 bool is_writeback) {
@@ -122,19 +129,31 @@ Task<Result<OpenedFile>> Client::create_file(proto::Create request,
   *mutation.mutable_create() = std::move(request);
   const uint64_t create_id = client.inodes.begin_create();
   const Result<proto::MutationResult> created =
-      co_await client.metadata.run_mutation(operation, std::move(mutation));
+      co_await client.metadata.run_mutation(operation, mutation);
   const absl::Cleanup end_create = [&] { client.inodes.end_create(create_id); };
+  const auto report_lease = std::bind_front(
+      report_created_lease, std::ref(client), operation.generation);
+  // No rename can publish an unnamed file.
+  if (mode.is_writable && !mutation.create().is_unnamed() &&
+      (created.has_error(ErrorCode::kSuspended) ||
+       created.has_error(ErrorCode::kTimeout) ||
+       created.has_error(ErrorCode::kFenced))) {
+    client.failures.find_created_file(mutation.create(), report_lease);
+  }
   if (created.has_error()) co_return created.get_error();
+  const proto::MutationResult& result = created.get_value();
+  const InodeId inode_id{result.attributes().inode_id()};
   if (operation.generation != get_generation()) {
+    if (mode.is_writable) report_lease(inode_id);
     co_return client.membership.check_operation(operation).get_error();
   }
 
-  const proto::MutationResult& result = created.get_value();
-  const std::shared_ptr<OpenInode> inode =
-      client.inodes.acquire(InodeId{result.attributes().inode_id()});
+  const std::shared_ptr<OpenInode> inode = client.inodes.acquire(inode_id);
   // Another thread may have found the new file and used its lease already.
   if (mode.is_writable && !client.inodes.has_had_writer(*inode)) {
     client.inodes.get_writer(inode).adopt_lease(result);
+  } else if (mode.is_writable) {
+    report_lease(inode_id);
   }
   if (client.session.get_id() == session_id) {
     inode->validated_generation = operation.generation;

@@ -1,6 +1,7 @@
 #include "client/write/failure_reporter.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "base/counter.h"
 #include "protocol/file_ranges.h"
@@ -95,6 +96,37 @@ void FailureReporter::report_unknown_lease(InodeId inode_id,
   report_data_loss(report);
 }
 
+void FailureReporter::cancel_unknown_lease_reports(InodeId inode_id,
+                                                   Generation generation) {
+  const auto entry = loss_reports_.find(inode_id);
+  if (entry == loss_reports_.end()) return;
+  for (proto::Mutation& mutation : entry->second) {
+    proto::ReportDataLoss& report = *mutation.mutable_report_data_loss();
+    if (Generation{report.holder_generation()} == generation)
+      report.clear_holder_generation();
+  }
+}
+
+void FailureReporter::find_created_file(const proto::Create& create,
+                                        std::function<void(InodeId)> handler) {
+  constexpr uint64_t kMaxPendingCount = 65536;
+  if (pending_report_count_ >= kMaxPendingCount) return;
+  proto::Query query;
+  query.mutable_lookup()->set_parent_id(create.parent_id());
+  query.mutable_lookup()->set_name(create.name());
+  ++pending_report_count_;
+  runtime_.spawn(look_up_created_file(std::move(query), std::move(handler)));
+}
+
+// The query waits for the barrier or the fence that follows the create.
+Task<void> FailureReporter::look_up_created_file(
+    proto::Query query, std::function<void(InodeId)> handler) {
+  const Result<proto::QueryResult> entry = co_await run_query(std::move(query));
+  if (!entry.has_error() && S_ISREG(entry.get_value().attributes().mode()))
+    handler(InodeId{entry.get_value().attributes().inode_id()});
+  finish_report();
+}
+
 Task<void> FailureReporter::wait_for_loss_reports(InodeId inode_id,
                                                   TimePoint deadline) {
   while (loss_reports_.contains(inode_id) && runtime_.get_time() < deadline) {
@@ -106,7 +138,11 @@ Task<void> FailureReporter::send_loss_reports(InodeId inode_id) {
   LeaseEpoch held_epoch{};
   for (auto& queue = loss_reports_.at(inode_id); !queue.empty();
        queue.pop_front()) {
-    co_await send_report(queue.front(), &held_epoch);
+    const Result<proto::MutationResult> result =
+        co_await run_mutation(queue.front());
+    if (!result.has_error() && result.get_value().lease_epoch() != 0)
+      held_epoch = LeaseEpoch{result.get_value().lease_epoch()};
+    finish_report();
   }
   loss_reports_.erase(inode_id);
   if (held_epoch != LeaseEpoch{}) unknown_lease_handler_(inode_id, held_epoch);
@@ -125,21 +161,41 @@ Task<Result<void>> FailureReporter::wait_for_reports(TimePoint deadline) {
   co_return {};
 }
 
-Task<void> FailureReporter::send_report(proto::Mutation mutation,
-                                        LeaseEpoch* held_epoch) {
-  Result<proto::MutationResult> result = Error{ErrorCode::kFenced, ""};
-  while (result.has_error(ErrorCode::kFenced)) {
-    const Result<void> live = co_await membership_.wait_until_live(kNoDeadline);
-    if (live.has_error()) break;
-    result = co_await metadata_.run_mutation(
-        membership_.begin_background_operation(), mutation);
+template <typename Value>
+Task<Result<Value>> FailureReporter::retry_after_fences(
+    std::function<Task<Result<Value>>(Operation)> attempt) {
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await membership_.wait_until_live(kNoDeadline));
+    Result<Value> result =
+        co_await attempt(membership_.begin_background_operation());
+    if (!result.has_error(ErrorCode::kFenced)) co_return std::move(result);
   }
-  if (held_epoch != nullptr && !result.has_error() &&
-      result.get_value().lease_epoch() != 0) {
-    *held_epoch = LeaseEpoch{result.get_value().lease_epoch()};
-  }
+}
+
+Task<Result<proto::QueryResult>> FailureReporter::run_query(
+    proto::Query query) {
+  return retry_after_fences<proto::QueryResult>(
+      [this, query = std::move(query)](Operation operation) {
+        return metadata_.run_query(operation, query);
+      });
+}
+
+Task<Result<proto::MutationResult>> FailureReporter::run_mutation(
+    const proto::Mutation& mutation) {
+  return retry_after_fences<proto::MutationResult>(
+      [this, &mutation](Operation operation) {
+        return metadata_.run_mutation(operation, mutation);
+      });
+}
+
+void FailureReporter::finish_report() {
   --pending_report_count_;
   report_completed_.notify_all();
+}
+
+Task<void> FailureReporter::send_report(proto::Mutation mutation) {
+  std::ignore = co_await run_mutation(mutation);
+  finish_report();
 }
 
 }  // namespace arenafs

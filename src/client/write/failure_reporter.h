@@ -36,6 +36,13 @@ class FailureReporter {
   void report_intact_file(InodeId inode_id, LeaseEpoch epoch);
   // The same for a lease that `generation` may have acquired without a reply.
   void report_unknown_lease(InodeId inode_id, Generation generation);
+  // `generation` has acquired the lease again, so that its unsent reports of an
+  // unknown lease must not state that the file is intact.
+  void cancel_unknown_lease_reports(InodeId inode_id, Generation generation);
+  // Once `create`, whose outcome is unknown, can no longer be applied, passes
+  // the regular file that has its name to `handler`, if there is one.
+  void find_created_file(const proto::Create& create,
+                         std::function<void(InodeId)> handler);
   bool has_loss_reports(InodeId inode_id) const {
     return loss_reports_.contains(inode_id);
   }
@@ -49,9 +56,19 @@ class FailureReporter {
 
   void start_report(InodeId inode_id, const Error& cause,
                     proto::ReportFailedClose::Kind kind);
-  // Sets `*held_epoch`, unless it is null, if the result has a lease epoch.
-  Task<void> send_report(proto::Mutation mutation,
-                         LeaseEpoch* held_epoch = nullptr);
+  // Repeats `attempt` in the next generation while it gives kFenced.
+  template <typename Value>
+  Task<Result<Value>> retry_after_fences(
+      std::function<Task<Result<Value>>(Operation)> attempt);
+  Task<Result<proto::QueryResult>> run_query(proto::Query query);
+  // Each attempt sends the current value of `mutation`.
+  Task<Result<proto::MutationResult>> run_mutation(
+      const proto::Mutation& mutation);
+  // Decrements `pending_report_count_`.
+  void finish_report();
+  Task<void> send_report(proto::Mutation mutation);
+  Task<void> look_up_created_file(proto::Query query,
+                                  std::function<void(InodeId)> handler);
   Task<void> send_loss_reports(InodeId inode_id);
 
   Runtime& runtime_;

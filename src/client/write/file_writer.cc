@@ -124,6 +124,8 @@ void FileWriter::adopt_lease(const proto::MutationResult& result) {
   context_.losses.record_lease(inode_id_, LeaseEpoch{result.lease_epoch()},
                                result.attributes().write_version());
   lease_ = std::make_shared<Lease>(context_, result, changed_);
+  context_.failures.cancel_unknown_lease_reports(inode_id_,
+                                                 lease_->operation.generation);
   context_.runtime.spawn(run_uploads(owner_.lock(), lease_));
   context_.runtime.spawn(run_commits(owner_.lock(), lease_));
 }
@@ -545,7 +547,12 @@ Task<Result<void>> FileWriter::request_lease(Operation& operation) {
 
 void FileWriter::report_unknown_lease(const Operation& operation) {
   if (!lease_ && context_.membership.check_operation(operation).has_error())
-    context_.failures.report_unknown_lease(inode_id_, operation.generation);
+    report_unknown_lease(operation.generation);
+}
+
+void FileWriter::report_unknown_lease(Generation generation) {
+  if (!lease_ || lease_->operation.generation != generation)
+    context_.failures.report_unknown_lease(inode_id_, generation);
 }
 
 bool FileWriter::can_append() const {

@@ -54,6 +54,10 @@ class FileWriter {
   // Takes over the lease that a Create acquired.
   void adopt_lease(const proto::MutationResult& result);
 
+  // Ends a lease that `generation` can have acquired without its adoption.
+  // A fence would otherwise mark the file as incomplete.
+  void report_unknown_lease(Generation generation);
+
   // Applies the quotas that a rename or a link has moved the file into.
   void lower_quota(uint64_t remaining_bytes);
 
@@ -142,7 +146,6 @@ class FileWriter {
   // kWouldBlock if another member still holds the lease after one request.
   Task<Result<void>> request_lease(Operation& operation);
   // Follows a request that can have acquired the lease, if it was not adopted.
-  // A fence would otherwise mark the file as incomplete.
   void report_unknown_lease(const Operation& operation);
   // Whether a write would be accepted without waiting.
   bool can_append() const;

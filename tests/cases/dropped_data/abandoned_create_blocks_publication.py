@@ -13,7 +13,6 @@ from case_calls import try_call
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from scenarios.dropped_overwrites import can_replace_frame
 
-OPEN_BUG = "N433"
 IDLE_SECONDS = 10
 
 
