@@ -3,7 +3,10 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/counter.h"
+#include "client/session/session.h"
 #include "protocol/file_ranges.h"
 
 namespace arenafs {
@@ -24,6 +27,29 @@ bool merge_reports(const proto::ReportDataLoss& report,
   }
   queued.mutable_dropped_ranges()->MergeFrom(report.dropped_ranges());
   return true;
+}
+
+proto::ReportDataLoss make_intact_report(InodeId inode_id, LeaseEpoch epoch) {
+  proto::ReportDataLoss report;
+  report.set_inode_id(to_integer(inode_id));
+  report.set_lease_epoch(to_integer(epoch));
+  report.set_is_intact(true);
+  return report;
+}
+
+// Whether both slices map `file_offset` to the same byte of the same extent.
+// Requires that `expected` contains `file_offset`.
+bool has_same_mapping(const proto::Slice& expected, uint64_t file_offset,
+                      const proto::Slice& stored) {
+  const auto locate_byte = [file_offset](const proto::Slice& slice) {
+    const proto::Extent& extent = slice.extent();
+    return std::tuple(
+        extent.address(), extent.nonce(), extent.root_checksum(),
+        slice.extent_offset() + file_offset - slice.file_offset());
+  };
+  return file_offset >= stored.file_offset() &&
+         file_offset - stored.file_offset() < stored.length() &&
+         locate_byte(stored) == locate_byte(expected);
 }
 
 }  // namespace
@@ -66,25 +92,24 @@ void FailureReporter::report_failed_read(InodeId inode_id, const Error& cause) {
   start_report(inode_id, cause, proto::ReportFailedClose::FAILED_READ);
 }
 
-void FailureReporter::report_data_loss(const proto::ReportDataLoss& report) {
+void FailureReporter::report_data_loss(const proto::ReportDataLoss& report,
+                                       std::optional<UnansweredCommit> commit) {
   const InodeId inode_id{report.inode_id()};
-  std::deque<proto::Mutation>& queue = loss_reports_[inode_id];
+  std::deque<LossReport>& queue = loss_reports_[inode_id];
   // Each dropped page of a mapping has a report.
   if (queue.size() > 1 &&
-      merge_reports(report, *queue.back().mutable_report_data_loss())) {
+      merge_reports(report,
+                    *queue.back().mutation.mutable_report_data_loss())) {
     return;
   }
-  *queue.emplace_back().mutable_report_data_loss() = report;
+  queue.push_back({.commit = std::move(commit)});
+  *queue.back().mutation.mutable_report_data_loss() = report;
   ++pending_report_count_;
   if (queue.size() == 1) runtime_.spawn(send_loss_reports(inode_id));
 }
 
 void FailureReporter::report_intact_file(InodeId inode_id, LeaseEpoch epoch) {
-  proto::ReportDataLoss report;
-  report.set_inode_id(to_integer(inode_id));
-  report.set_lease_epoch(to_integer(epoch));
-  report.set_is_intact(true);
-  report_data_loss(report);
+  report_data_loss(make_intact_report(inode_id, epoch));
 }
 
 void FailureReporter::report_unknown_lease(InodeId inode_id,
@@ -100,8 +125,8 @@ void FailureReporter::cancel_unknown_lease_reports(InodeId inode_id,
                                                    Generation generation) {
   const auto entry = loss_reports_.find(inode_id);
   if (entry == loss_reports_.end()) return;
-  for (proto::Mutation& mutation : entry->second) {
-    proto::ReportDataLoss& report = *mutation.mutable_report_data_loss();
+  for (LossReport& queued : entry->second) {
+    proto::ReportDataLoss& report = *queued.mutation.mutable_report_data_loss();
     if (Generation{report.holder_generation()} == generation)
       report.clear_holder_generation();
   }
@@ -134,12 +159,44 @@ Task<void> FailureReporter::wait_for_loss_reports(InodeId inode_id,
   }
 }
 
+// Only the last step of a commit maps the last byte of its last slice.
+Task<bool> FailureReporter::is_commit_applied(InodeId inode_id,
+                                              proto::Slice last_slice) {
+  const uint64_t offset = last_slice.file_offset() + last_slice.length() - 1;
+  proto::Query query = make_inode_query(inode_id);
+  query.mutable_get_inode()->set_extent_map_offset(offset);
+  const Result<proto::QueryResult> file = co_await run_query(std::move(query));
+  if (file.has_error()) co_return false;
+  co_return std::ranges::any_of(
+      file.get_value().extent_map().slices(),
+      std::bind_front(has_same_mapping, last_slice, offset));
+}
+
 Task<void> FailureReporter::send_loss_reports(InodeId inode_id) {
   LeaseEpoch held_epoch{};
+  std::optional<LeaseEpoch> intact_epoch;
   for (auto& queue = loss_reports_.at(inode_id); !queue.empty();
        queue.pop_front()) {
+    LossReport& next = queue.front();
+    proto::ReportDataLoss& report = *next.mutation.mutable_report_data_loss();
+    const LeaseEpoch epoch{report.lease_epoch()};
+    if (next.commit) {
+      const bool is_applied =
+          co_await is_commit_applied(inode_id, next.commit->last_slice);
+      if (is_applied) {
+        COUNT_EVENT("client.unanswered_commit_found");
+        spdlog::info(
+            "the last commit of inode_id={} was applied, so no bytes were "
+            "dropped",
+            inode_id);
+        intact_epoch = epoch;
+        next.commit->on_applied();
+      }
+    }
+    // This includes a later report that the writer was notified.
+    if (epoch == intact_epoch) report = make_intact_report(inode_id, epoch);
     const Result<proto::MutationResult> result =
-        co_await run_mutation(queue.front());
+        co_await run_mutation(next.mutation);
     if (!result.has_error() && result.get_value().lease_epoch() != 0)
       held_epoch = LeaseEpoch{result.get_value().lease_epoch()};
     finish_report();

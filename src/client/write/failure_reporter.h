@@ -3,11 +3,20 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "client/session/metadata_client.h"
 
 namespace arenafs {
+
+// A commit of all uncommitted data of a write lease, whose reply a fence has
+// preceded.
+struct UnansweredCommit {
+  proto::Slice last_slice;
+  // Called if the store has applied the commit.
+  std::function<void()> on_applied;
+};
 
 // Adds the files that may lack accepted writes, or could not be read, to the
 // store's events, and marks the files that lack them.
@@ -30,8 +39,10 @@ class FailureReporter {
   // Names the file of a failed read, at most once in 10 s. Ignores damage,
   // which has a finding.
   void report_failed_read(InodeId inode_id, const Error& cause);
-  // The reports of one file are applied in order.
-  void report_data_loss(const proto::ReportDataLoss& report);
+  // The reports of one file are applied in order. If the file shows that
+  // `commit` was applied, the lease of `report` is reported as intact instead.
+  void report_data_loss(const proto::ReportDataLoss& report,
+                        std::optional<UnansweredCommit> commit = std::nullopt);
   // Such a report for a write lease that has failed without uncommitted data.
   void report_intact_file(InodeId inode_id, LeaseEpoch epoch);
   // The same for a lease that `generation` may have acquired without a reply.
@@ -54,6 +65,11 @@ class FailureReporter {
  private:
   friend class ClientTransfer;
 
+  struct LossReport {
+    proto::Mutation mutation;
+    std::optional<UnansweredCommit> commit;
+  };
+
   void start_report(InodeId inode_id, const Error& cause,
                     proto::ReportFailedClose::Kind kind);
   // Repeats `attempt` in the next generation while it gives kFenced.
@@ -69,6 +85,8 @@ class FailureReporter {
   Task<void> send_report(proto::Mutation mutation);
   Task<void> look_up_created_file(proto::Query query,
                                   std::function<void(InodeId)> handler);
+  // False if that is unknown.
+  Task<bool> is_commit_applied(InodeId inode_id, proto::Slice last_slice);
   Task<void> send_loss_reports(InodeId inode_id);
 
   Runtime& runtime_;
@@ -78,7 +96,7 @@ class FailureReporter {
   uint64_t pending_report_count_ = 0;
   Condition report_completed_{runtime_};
   // The first of each queue is in flight.
-  std::map<InodeId, std::deque<proto::Mutation>> loss_reports_;
+  std::map<InodeId, std::deque<LossReport>> loss_reports_;
   // The files with a failed read in the period that ends at that time.
   std::set<InodeId> unreadable_inode_ids_;
   TimePoint period_end_time_;

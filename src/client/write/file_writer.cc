@@ -81,6 +81,9 @@ struct FileWriter::Lease {
   // The log position up to which changes were sent to the store. A change that
   // is not in the log counts as one more byte.
   uint64_t sent_position = 0;
+  // The last slice of the last commit with data, and the log position after it.
+  proto::Slice last_sent_slice;
+  uint64_t last_sent_slice_end = 0;
   // The log position after the last write with `clear_privileges`.
   uint64_t unprivileged_end = 0;
   // The same for the first append that no commit has covered. See
@@ -377,13 +380,20 @@ void FileWriter::fail(const Error& error) {
   } else {
     // The pages can hold the dropped data.
     context_.recall_pages(inode_id_);
+    // After a fence, the store no longer repeats the result of a commit.
+    const bool can_be_committed =
+        error.code == ErrorCode::kFenced &&
+        lease_->last_sent_slice_end == lease_->log.get_end();
     context_.losses.record_loss(
-        inode_id_, {.cause = error,
-                    .first_offset = lease_->log.get_first_file_offset(),
-                    .missing_ranges = std::make_shared<RangeSet>(
-                        lease_->log.get_file_ranges()),
-                    .write_version = write_version_,
-                    .lease_epoch = lease_->epoch});
+        inode_id_,
+        {.cause = error,
+         .first_offset = lease_->log.get_first_file_offset(),
+         .missing_ranges =
+             std::make_shared<RangeSet>(lease_->log.get_file_ranges()),
+         .write_version = write_version_,
+         .lease_epoch = lease_->epoch},
+        can_be_committed ? std::optional(lease_->last_sent_slice)
+                         : std::nullopt);
     // The handle may never be closed, and a fence lists only leased files.
     if (lease_->operation.generation == context_.membership.get_generation())
       context_.failures.report_failure(inode_id_, error);
@@ -778,6 +788,8 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     commit.set_is_file_open(release && is_file_open_);
     if (commit.is_file_open()) open_release_epoch_ = lease->epoch;
     if (!commit.slices().empty()) {
+      lease->last_sent_slice = *commit.slices().rbegin();
+      lease->last_sent_slice_end = end;
       *commit.mutable_modification_time() =
           make_timestamp(lease->write_times.take_commit_time_ns(end));
       commit.set_clear_privileges(lease->must_clear_privileges());

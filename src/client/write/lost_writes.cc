@@ -23,9 +23,11 @@ proto::ReportDataLoss make_report(InodeId inode_id, const WriteLoss& loss) {
 
 }  // namespace
 
-void LostWriteTable::record_loss(InodeId inode_id, WriteLoss loss) {
+void LostWriteTable::record_loss(InodeId inode_id, WriteLoss loss,
+                                 std::optional<proto::Slice> last_sent_slice) {
   COUNT_EVENT("client.writes_lost");
   FileRangeList dropped_ranges = serialize_file_ranges(*loss.missing_ranges);
+  std::optional<UnansweredCommit> commit;
   if (const WriteLoss* earlier = losses_.find(inode_id)) {
     // After another member's write, only the store knows what the earlier loss
     // still lacks.
@@ -40,12 +42,18 @@ void LostWriteTable::record_loss(InodeId inode_id, WriteLoss loss) {
     }
     loss.first_offset = std::min(loss.first_offset, earlier->first_offset);
     loss.write_version = std::max(loss.write_version, earlier->write_version);
+  } else if (last_sent_slice) {
+    const auto erase_entry = [this, inode_id, loss_id = last_loss_id_ + 1] {
+      const WriteLoss* entry = losses_.find(inode_id);
+      if (entry != nullptr && entry->loss_id == loss_id) erase_loss(inode_id);
+    };
+    commit = {std::move(*last_sent_slice), erase_entry};
   }
   loss.loss_id = ++last_loss_id_;
   last_cause_ = loss.cause;
   proto::ReportDataLoss report = make_report(inode_id, loss);
   *report.mutable_dropped_ranges() = std::move(dropped_ranges);
-  failures_.report_data_loss(report);
+  failures_.report_data_loss(report, std::move(commit));
   insert_loss(inode_id, std::move(loss));
 }
 

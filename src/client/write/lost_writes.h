@@ -45,7 +45,10 @@ class LostWriteTable {
       : failures_(failures), losses_(capacity) {}
 
   bool empty() const { return losses_.get_total_size() == 0; }
-  void record_loss(InodeId inode_id, WriteLoss loss);
+  // `last_sent_slice` is the last one of an unanswered commit that has all data
+  // of `loss`. The entry is erased if that commit turns out to be applied.
+  void record_loss(InodeId inode_id, WriteLoss loss,
+                   std::optional<proto::Slice> last_sent_slice = std::nullopt);
   // Returns the cause of the last loss since the previous call, of any file.
   std::optional<Error> take_last_cause() {
     return std::exchange(last_cause_, std::nullopt);
