@@ -43,6 +43,9 @@ A timeout that grows with the number of files was rejected on paper, because it 
 
 - Stores to a mapping take only the exclusive page lease. Marking its holder's files was rejected on paper: a read or an `fchmod` through an `O_RDWR` descriptor takes that lease too, and it ends only after `close` has returned. So a crash would mark closed files.
 - A rewrite of all committed bytes or a write at the end clears the mark, although dropped bytes can be missing. To the store, that is the same as a job that renders the file again or resumes.
-- N433, in `just_synced_file_of_dead_mount_cannot_be_published`: a write under a held lease sends nothing to the store, so a crash before it and one after it leave the same state. Only a round trip per write after an `fsync` could tell them apart.
+- N433, in `just_synced_file_of_dead_mount_cannot_be_published`. [Lost replies](bug-lost-reply-blocks-publication.md) no longer cause it, with the exceptions there.
 
-A create that gives EIO in an outage, and is applied later, leaves a write lease of which the mount knows no inode id, so it cannot release it. An independent test, by a model, showed that with `dropped_data/abandoned_create_blocks_publication`. No fix was tried.
+The rest of N433 cannot be decided by the store. Take a run in which a mount holds a write lease, has committed everything, and then dies or falls silent. In a second run it also accepts one write just before that.
+That write sends nothing, so the store and all other mounts get the same messages in both runs, and give the same answer to the rename. Success is J8's loss in the second run, and EIO is N433 in the first.
+The argument holds from the store's reply to an acquisition until the release, which covers a death just after the acquisition, a death within 5 s of a commit, and a silence. A wait for a silent mount would never end if it is dead.
+Only a round trip before a write returns separates the runs, and then the same pair exists just after that round trip. So the interval can be shortened, at the cost above, but not removed.

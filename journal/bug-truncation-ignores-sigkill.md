@@ -11,7 +11,7 @@ Found by an independent test of the cluster, by a model.
 **Test.** `writes/truncation_ignores_sigkill`. The read's wait needs a race with a commit, or damage, and has no test.
 
 A review of the fix, by a model, found that the first test of the caller, after 2 s, also ended a truncation's wait for the file's loss reports. A report that arrives later could mark the truncated file.
-That wait is now a loop. The reordering was not reproduced, and has no test.
+That wait is now a loop. `WriteLeaseTest.TruncationWithCallerFollowsDelayedLossReports` fails without it: the second of two reports of dropped pages marks the truncated file.
 
 ## Open
 

@@ -75,6 +75,13 @@ N395. `BudgetLimitTest` expects each to fail.
 | The directories above all links of one file | 3 rows each, several times per change, if a snapshot is older than the file | No test of ancestry takes constant time under renames. Saving the file for every snapshot directory instead would be correct, but copies up to 1 MB of links for each |
 | The quotas and snapshot directories that cover one file | A commit's 8,192 new slices, or the inode, once for each | Only an administrator creates them. A step of a commit can end only where its data overwrites slices |
 
+Two ways to bound the fence without new rules were examined, and not built. The rules fix what a logged `Fence` or `JoinMember` does, so the leader could only end the leases first, with one `RevokeWriteLease` each, which records the same kind of event.
+
+- That delays the fence by one command per file, while the member can still acquire leases. A restarted mount's `JoinMember` would wait as long.
+- Only the events of a single command may exceed the limit of 65,536. Separate commands would discard the oldest ones, so exactly the large lists would be incomplete.
+
+Since 0.9.0, only the files that were written in about the last 6 s, or have uncommitted data, hold a lease and count.
+
 ## The scripts of G17 to G20 at ten times their size
 
 One run each, on 32 cores that other jobs kept busy. Each cell has the script's size, then ten times that. CPU time and peak memory are those of the busiest replica, and include the set-up. No run had an election or a fence where its script checks that.
