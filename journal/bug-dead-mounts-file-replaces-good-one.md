@@ -37,6 +37,17 @@ The directory stays locked on the renaming mount meanwhile. The leader looks up 
 A program that writes very many open files in turn pays that on every write once a round takes over 5 s, and that keeps the rounds long. An independent test, by a model, measured 31 to 34 s per round for 10,000 files, at a load average above 100.
 A timeout that grows with the number of files was rejected on paper, because it would widen N433.
 
+`WriteLeaseTest.WriteAfterIdleTimeoutTakesThreeMutations` counts 3 mutations per write, against 1 in a build without the idle release, as in 0.8.0. These are the seconds for one write of 100 bytes to each of 2,000 open files,
+in three alternating runs on one mount, with the array on a disk, at a load average of about 120:
+
+| Pause before the round | Without the idle release | With it |
+|---|---|---|
+| 2 s | 0.08, 0.06, 0.07 | 4.78, 0.05, 0.06 |
+| 9 s | 0.06, 0.05, 0.07 | 5.46, 4.61, 3.49 |
+
+In the first run, the waits themselves kept the period above 6 s. The cost stays, and the manual states it: a write may return without a round trip only under a lease, and each second of a lease without data is one of N433.
+That also rules out a longer timeout for a file that was written again, and acquiring the next file's lease in advance. A release with the commit would save one mutation, but not the wait.
+
 ## Open
 
 `mapped_file_of_dead_mount_replaces_frame` shows the first.

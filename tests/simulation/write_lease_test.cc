@@ -71,7 +71,7 @@ class WriteLeaseTest : public testing::Test {
 
   // Leaves a write whose commit is applied, and whose reply is held.
   OpenedFile start_unanswered_commit() {
-    const OpenedFile file = create_file(writer_, "output");
+    OpenedFile file = create_file(writer_, "output");
     write_data(file, 0, kBlockSize);
     simulation_.advance_clock(2s);
     write_data(file, kBlockSize, kBlockSize);
