@@ -1,6 +1,6 @@
 """A mount with an accepted write cannot reach the array for 10 s. On another mount, a truncation to
-zero through an O_RDWR descriptor is killed while it waits for the page lease. Its requests must stop
-announcing an erasure, or the write is dropped after 6 s although the file is not truncated.
+zero through an O_RDWR descriptor is killed while it waits for the page lease. Its requests must
+stop announcing an erasure, or the write is dropped after 6 s although the file is not truncated.
 """
 
 import os
