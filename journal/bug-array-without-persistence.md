@@ -27,7 +27,7 @@ An old server can write only inside the grants that it had admitted, and each ra
 | 120 s | Twice the longest usual command timeout of a SCSI or NVMe host. It covers the writes of a dead host that an array or an NFS server still completes |
 | No limit while the old server reports a request | That is the likeliest case: its writes wait in dm-multipath, and are sent when the array has restarted without its reservations |
 | A shortage ends it | On a small volume the old server's arenas can be all the free space, and an ordinary failover must fail no call |
-| The trash counts those arenas as free | Otherwise each failover of a small volume would purge it |
+| The trash and `statfs` count those arenas as free | Otherwise a failover of a small volume would purge the trash, and `fallocate` would give ENOSPC |
 | The fence is recorded only in the leader's memory | A flag in the state needs new rules, with which 0.9.0 could not take part |
 
 **The reserved area** needs no quarantine. The new owner serves before the fence, so its records already had to tolerate a late write. From the code:
@@ -38,12 +38,12 @@ An old server can write only inside the grants that it had admitted, and each ra
 | A label | It has the same content |
 | A witness slot | Each server has its own. Only a successor of the same name and machine shares it, and loses at most the newer of its two copies, until its next write |
 
-**Cost.** After the death of a server, its granted arenas do not count as free for 120 s, and `lun remove` cannot use them. On a volume whose other arenas are all granted, one writer waits up to 500 ms longer.
+**Cost.** After the death of a server, `status` shows its granted arenas as withheld for 120 s, and `lun remove` cannot use them. On a volume whose other arenas are all granted, one writer waits up to 500 ms longer.
 If the leader and the LUN's owner both change within the extension, the repeated fence has no proof: `scsi` resets the logical unit once more, and `nvme` and `agent` keep the arenas until the old server runs again (J46).
 A leader or an owner of 0.9.0 extends nothing.
 
 **Tests.** `FailoverTest.HeldWriteIsHarmlessAfterTheLossOfTheReservation` and `QuarantineLastsWhileTheFencedServerReportsARequest`, which report a changed extent without the fix,
-`QuarantineOfADeadServerEndsByItself`, `ShortageEndsTheQuarantineOfAFencedServer`, `QuarantineExtensionsTest` and `test_only_a_fence_agent_excludes_an_earlier_boot`.
+`QuarantineOfADeadServerEndsByItself`, `ShortageEndsTheQuarantineOfAFencedServer`, `ExtendedQuarantineCountsAsFreeForMounts`, `TrashTest.ReleasableQuarantineCausesNoPurge`, `QuarantineExtensionsTest` and `test_only_a_fence_agent_excludes_an_earlier_boot`.
 
 ## Open (J3)
 

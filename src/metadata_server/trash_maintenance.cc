@@ -4,7 +4,6 @@
 
 #include "base/counter.h"
 #include "metadata/inodes.h"
-#include "metadata/quarantined_arenas.h"
 #include "metadata/size_limit.h"
 #include "metadata/space.h"
 #include "metadata/trash/entries.h"
@@ -42,8 +41,7 @@ proto::TrashCommand::Purge select_entries(const LeaderTerm& term,
           term.space.get_longest_shortage() < kReclaimWaitTimeout &&
           term.reclaim.has_pending_inode(term.runtime.get_time()),
       .unreleased_bytes = term.space.count_unreleased_bytes(),
-      .releasable_bytes = metadata::count_quarantined_bytes(
-          state, term.quarantine_extensions.list_luns()),
+      .releasable_luns = term.quarantine_extensions.list_luns(),
       .avoided_luns = term.space.list_avoided_luns()};
   for (const metadata::TrashId id : planner.select_entries(state, conditions)) {
     if (state.trash_entries.get_row(id).expiry_seconds >= now_seconds)

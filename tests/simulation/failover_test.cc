@@ -300,6 +300,25 @@ TEST_P(FailoverTest, QuarantineOfADeadServerEndsByItself) {
   EXPECT_EQ(scenario.finish_run(), "");
 }
 
+TEST_P(FailoverTest, ExtendedQuarantineCountsAsFreeForMounts) {
+  Scenario& scenario = start_cluster(FenceMethod::kScsi);
+  publish_frames("old");
+  Node& client = *scenario.clients[1];
+  const auto get_usage = [&] {
+    return scenario.cluster
+        .run_task(client, client.client->get_client().get_usage())
+        .get_value();
+  };
+  const uint64_t expected_free_bytes = get_usage().free_bytes();
+  scenario.simulation.lose_power("block0");
+  scenario.cluster.request_fence("client0");
+  scenario.simulation.advance_clock(10s);
+  ASSERT_GT(get_usage().withheld_bytes(), 0);
+  EXPECT_EQ(get_usage().free_bytes(), expected_free_bytes);
+  scenario.cluster.start_node(*scenario.block_servers[0]);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
 TEST_P(FailoverTest, ShortageEndsTheQuarantineOfAFencedServer) {
   Scenario& scenario = start_cluster(FenceMethod::kScsi);
   publish_frames("old");

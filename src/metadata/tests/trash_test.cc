@@ -3,6 +3,7 @@
 #include "metadata/space.h"
 #include "metadata/tests/directory_snapshot_fixture.h"
 #include "metadata/trash/listing.h"
+#include "metadata/trash/purge_planner.h"
 #include "metadata/trash/shared_space.h"
 
 namespace arenafs::metadata {
@@ -90,6 +91,25 @@ TEST_F(TrashTest, RetainedFileCountsAsFreeAndIsStale) {
   purge_entry(list_entries().at(0).id());
   EXPECT_EQ(get_allocated_bytes(), 0);
   EXPECT_EQ(get_state().inodes.find_row(InodeId{frame_id}), nullptr);
+}
+
+TEST_F(TrashTest, ReleasableQuarantineCausesNoPurge) {
+  ASSERT_EQ(remove_name(shot_id, "frame"), kSuccess);
+  reclaim_inodes();
+  while (run_mutation("acquire_grant {}") == kSuccess) continue;
+  const proto::ClusterStatus status = machine.get_status();
+  ASSERT_EQ(fence_member(first_member), kSuccess);
+  for (const proto::Lun& lun : status.luns()) {
+    ASSERT_EQ(run_command("move_lun {lun_id: $ server_name: 'new' "
+                          "server_address: 'new:1' attested_incarnation: $}",
+                          lun.lun_id(), lun.incarnation()),
+              kSuccess);
+    ASSERT_EQ(confirm_lun(lun.lun_id()), kSuccess);
+  }
+  EXPECT_EQ(PurgePlanner().select_entries(get_state(), {}).size(), 1);
+  const PurgeConditions conditions{.releasable_luns = LunSet().set(),
+                                   .avoided_luns = {LunSet().set(9)}};
+  EXPECT_EQ(PurgePlanner().select_entries(get_state(), conditions).size(), 0);
 }
 
 TEST_F(TrashTest, ScanInSmallStepsCountsDataOfDeletedSnapshot) {

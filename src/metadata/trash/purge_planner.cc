@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/quarantined_arenas.h"
 #include "protocol/extent_format.h"
 
 namespace arenafs::metadata {
@@ -17,6 +18,15 @@ uint64_t compute_excess_bytes(uint64_t required_bytes,
                               uint64_t capacity_bytes) {
   const uint64_t limit = capacity_bytes - capacity_bytes / kReserveDivisor;
   return required_bytes - std::min(required_bytes, limit);
+}
+
+UsableSpace compute_planned_space(const State& state,
+                                  const PurgeConditions& conditions,
+                                  const LunSet& excluded_luns) {
+  UsableSpace space = compute_usable_space(state, excluded_luns);
+  space.withheld_bytes -=
+      count_quarantined_bytes(state, conditions.releasable_luns & space.luns);
+  return space;
 }
 
 // Returns an upper bound on what the erasure of the inode frees on `luns`.
@@ -47,9 +57,7 @@ bool awaits_reclaim(const State& state, const TrashRow& row,
 
 void select_first_entries(const State& state, const PurgeConditions& conditions,
                           std::vector<TrashId>& ids) {
-  UsableSpace space = compute_usable_space(state);
-  space.withheld_bytes -=
-      std::min(space.withheld_bytes, conditions.releasable_bytes);
+  const UsableSpace space = compute_planned_space(state, conditions, {});
   uint64_t excess_bytes = compute_excess_bytes(
       space.get_required_bytes() + conditions.unreleased_bytes,
       space.capacity_bytes);
@@ -92,16 +100,18 @@ std::vector<TrashId> PurgePlanner::select_entries(
   for (const LunSet& luns : conditions.avoided_luns) {
     const auto known = std::ranges::find(cursors_, luns, &Cursor::avoided_luns);
     cursors.push_back(known == cursors_.end() ? Cursor{luns} : *known);
-    select_obstructing_entries(state, cursors.back(), ids);
+    select_obstructing_entries(state, conditions, cursors.back(), ids);
   }
   cursors_ = std::move(cursors);
   return previous_ids_ = std::move(ids);
 }
 
 void PurgePlanner::select_obstructing_entries(const State& state,
+                                              const PurgeConditions& conditions,
                                               Cursor& cursor,
                                               std::vector<TrashId>& ids) {
-  const UsableSpace space = compute_usable_space(state, cursor.avoided_luns);
+  const UsableSpace space =
+      compute_planned_space(state, conditions, cursor.avoided_luns);
   uint64_t excess_bytes = compute_excess_bytes(
       space.used_bytes + space.withheld_bytes, space.capacity_bytes);
   size_t row_count = 0;

@@ -20,8 +20,8 @@ struct PurgeConditions {
   bool waits_for_reclaims = false;
   // Unused, but in grants that a waiting writer cannot get.
   uint64_t unreleased_bytes = 0;
-  // Withheld, but only until a writer waits for space.
-  uint64_t releasable_bytes = 0;
+  // Their quarantine ends as soon as a writer waits for space.
+  LunSet releasable_luns;
   // Sets of LUNs that waiting writers cannot or do not use.
   std::vector<LunSet> avoided_luns;
 };
@@ -44,7 +44,9 @@ class PurgePlanner {
     std::pair<uint64_t, TrashId> position;
   };
 
-  static void select_obstructing_entries(const State& state, Cursor& cursor,
+  static void select_obstructing_entries(const State& state,
+                                         const PurgeConditions& conditions,
+                                         Cursor& cursor,
                                          std::vector<TrashId>& ids);
 
   std::vector<Cursor> cursors_;

@@ -1,5 +1,6 @@
 #include "metadata_server/array/quarantined_space.h"
 
+#include "metadata/quarantined_arenas.h"
 #include "metadata/quotas.h"
 
 namespace arenafs::metadata_server {
@@ -15,6 +16,16 @@ void end_fence_holds(LeaderTerm& term, Shortage shortage, Duration wait,
       term.fences.record_space_waiter(generation, now);
     }
   }
+}
+
+void add_releasable_bytes(const LeaderTerm& term, proto::Usage& usage) {
+  if (usage.withheld_bytes() == 0) return;
+  const auto state = term.state.get_state();
+  const uint64_t byte_count = metadata::count_quarantined_bytes(
+      *state, term.quarantine_extensions.list_luns() &
+                  metadata::compute_usable_space(*state).luns);
+  usage.set_free_bytes(
+      std::min(usage.free_bytes() + byte_count, usage.capacity_bytes()));
 }
 
 void describe_quota_reclaim(LeaderTerm& term, const proto::Query& request,

@@ -19,4 +19,8 @@ void end_fence_holds(LeaderTerm& term, Shortage shortage, Duration wait,
 void describe_quota_reclaim(LeaderTerm& term, const proto::Query& request,
                             proto::Usage& usage);
 
+// For statfs and fallocate: counts the arenas of an extended quarantine as
+// free, because a writer gets them on demand.
+void add_releasable_bytes(const LeaderTerm& term, proto::Usage& usage);
+
 }  // namespace arenafs::metadata_server

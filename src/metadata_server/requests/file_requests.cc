@@ -89,8 +89,10 @@ metadata::QueryOutcome run_query(LeaderTerm& term,
   if (outcome.result.has_error()) return outcome;
   use_session(term, Generation{request.generation()}, request.session_id());
   proto::QueryResult& result = outcome.result.get_value();
-  if (result.has_usage())
+  if (result.has_usage()) {
     term.shared_trash.correct_usage(*result.mutable_usage());
+    add_releasable_bytes(term, *result.mutable_usage());
+  }
   if (result.usage().has_unlinked_bytes()) {
     describe_quota_reclaim(term, request, *result.mutable_usage());
   }
