@@ -7,7 +7,7 @@ import re
 import statistics
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 from event_counts import read_event_count
@@ -28,24 +28,45 @@ MAX_ARRAY_CONNECTION_COUNT = 10
 MAX_MOUNT_BASE_KIB = 48 * 1024
 # The state in /proc/net/tcp. A socket in another state, such as CLOSE_WAIT, is a plain descriptor.
 TCP_ESTABLISHED = "01"
+# The two ends of the pipe that libevent creates for the HTTP server.
+PERMANENT_PIPE_DESCRIPTOR_COUNT = 2
 # The fields of `status` that count deleted data.
 RETENTION_KEYS = ("trash_entry_count", "trash_bytes", "snapshot_count", "snapshot_bytes")
 
 
-def read_resource_usage(pid):
+def list_descriptor_targets(pid: int) -> list[str]:
+    targets = []
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            targets.append(os.readlink(path))
+    return targets
+
+
+def read_resource_usage(pid, has_pipe_pool=False):
+    """The size of a pool of pipes follows the load, so wait_for_closed_pipes() checks it."""
+    targets = list_descriptor_targets(pid)
+    pooled_count = count_pipe_descriptors(targets) if has_pipe_pool else 0
     status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").open())
     return {"memory_kib": sum(int(status[key].split()[0]) for key in ("RssAnon", "VmSwap")),
             "thread_count": int(status["Threads"]),
-            "descriptor_count": len(os.listdir(f"/proc/{pid}/fd"))}
+            "descriptor_count": len(targets) - pooled_count}
+
+
+def count_pipe_descriptors(targets: Iterable[str]) -> int:
+    return sum(target.startswith("pipe:") for target in targets)
+
+
+def wait_for_closed_pipes(pid: int, timeout: float = TIMEOUT_SECONDS) -> None:
+    """An idle block server closes every pipe of its PipePool."""
+    wait_until(lambda: (count_pipe_descriptors(list_descriptor_targets(pid))
+                        <= PERMANENT_PIPE_DESCRIPTOR_COUNT),
+               f"pid={pid} had no pooled pipe", timeout)
 
 
 def list_remote_ports(pid: int) -> list[int]:
     """Returns the remote port of each established IPv4 connection of `pid`, if it still runs."""
-    targets = set()
     try:
-        for path in Path(f"/proc/{pid}/fd").iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                targets.add(os.readlink(path))
+        targets = set(list_descriptor_targets(pid))
         rows = [line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
     except (FileNotFoundError, ProcessLookupError):
         return []
@@ -126,7 +147,7 @@ class ResourceMonitor:
         self._connection_samples.append(connection_counts)
         for name, pid in self._pids_by_name.items():
             role = self._get_role(name)
-            usage = read_resource_usage(pid)
+            usage = read_resource_usage(pid, name.startswith("block-"))
             usage["descriptor_count"] -= sum(count for names, count in connection_counts.items()
                                              if name in names)
             for resource, value in usage.items():

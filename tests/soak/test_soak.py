@@ -14,7 +14,7 @@ import pytest
 from fault_cluster import FaultCluster
 from history_run import HistoryRun
 from leak_checks import (ResourceMonitor, assert_connections_have_channels, assert_no_leaked_space,
-                         count_array_connections, read_role)
+                         count_array_connections, read_role, wait_for_closed_pipes)
 from soak_harness import BLOCK_SERVER_COUNT, MIN_MOUNT_COUNT, SoakHarness
 
 pytestmark = pytest.mark.long
@@ -70,4 +70,6 @@ def test_soak(soak_cluster, seed, has_faults):
         for name in set(names).intersection(soak_cluster.get_names("mount-")):
             assert_connections_have_channels(soak_cluster, name, server_names_by_port)
     assert not leaks
+    for name in set(names).intersection(soak_cluster.get_names("block-")):
+        wait_for_closed_pipes(soak_cluster.get_pid(name))
     assert bool(soak_cluster.get_status()["fence_count"]) == has_faults

@@ -16,7 +16,7 @@ from file_agent import FileAgent
 from harness import TIMEOUT_SECONDS, wait_until
 from leak_checks import (ResourceMonitor, assert_connections_have_channels, assert_no_leaked_space,
                          delete_all_files, get_volume_usage, list_remote_ports,
-                         wait_for_empty_volume)
+                         wait_for_closed_pipes, wait_for_empty_volume)
 
 LEAKING_PROGRAM = """
 import os, sys, threading
@@ -51,7 +51,7 @@ def test_monitor_compares_samples_of_one_role(monkeypatch, leak_per_sample, expe
     monitor = ResourceMonitor({"replica": 0}, lambda _: role)
     for index, role in enumerate(roles):
         usage = {"descriptor_count": (70 if role == "leader" else 50) + index * leak_per_sample}
-        monkeypatch.setattr("leak_checks.read_resource_usage", lambda _: usage)
+        monkeypatch.setattr("leak_checks.read_resource_usage", lambda *_: usage)
         monitor.take_sample()
     assert [resource for _, resource in monitor.list_leaks()] == expected_leaks
 
@@ -65,7 +65,7 @@ def test_monitor_checks_array_connections_against_their_bound(
     monitor = ResourceMonitor({"mount": 0, "block": 1},
                               count_connections=lambda: Counter({("mount", "block"): count}))
     for index, count in enumerate(10 * [4] + 10 * [max_connection_count]):
-        monkeypatch.setattr("leak_checks.read_resource_usage", lambda pid: {
+        monkeypatch.setattr("leak_checks.read_resource_usage", lambda pid, _: {
             "descriptor_count": 50 + count + pid * index * server_leak_per_sample})
         monitor.take_sample()
     assert monitor.list_leaks() == expected_leaks
@@ -92,9 +92,16 @@ def test_large_mount_has_no_larger_tolerance(monkeypatch, growth_mib, expected_l
     monitor = ResourceMonitor({"mount-0": 0})
     for size_mib in 10 * [200] + 10 * [200 + growth_mib]:
         monkeypatch.setattr("leak_checks.read_resource_usage",
-                            lambda _: {"memory_kib": size_mib * 1024, "descriptor_count": 0})
+                            lambda *_: {"memory_kib": size_mib * 1024, "descriptor_count": 0})
         monitor.take_sample()
     assert monitor.list_leaks() == expected_leaks
+
+
+def test_pipe_check_fails_with_a_third_descriptor():
+    with (subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                           stderr=subprocess.PIPE) as process,
+          pytest.raises(AssertionError, match="had no pooled pipe")):
+        wait_for_closed_pipes(process.pid, timeout=0.1)
 
 
 def test_channel_check_fails_with_one_further_connection(start_cluster, monkeypatch):

@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/auxv.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <atomic>
@@ -337,6 +338,11 @@ void exit_to_successor(pid_t successor_id, const std::string& executable_path) {
     sigqueue(supervisor_id, get_successor_signal(),
              {.sival_int = successor_id});
   }
+#ifdef __SANITIZE_THREAD__
+  // No thread is joined here, and the sanitizer's _exit() would report the idle
+  // ones that have exited.
+  syscall(SYS_exit_group, EXIT_SUCCESS);
+#endif
   _exit(EXIT_SUCCESS);
 }
 
