@@ -129,6 +129,11 @@ bool is_own_thread(pid_t thread_id) {
 }
 
 bool clear_descriptor_table() {
+  // The handler of these signals writes to a descriptor of the shared table.
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGTERM, SIGINT}) sigaddset(&signals, number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0;
 }
 

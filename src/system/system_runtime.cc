@@ -34,14 +34,15 @@ void handle_stop_signal(int /*signal_number*/) {
 
 // Returns a descriptor that gets an event with each stop signal.
 Descriptor install_stop_handler() {
-  static const Descriptor event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  stop_event_descriptor = event.get();
+  // Never closed, because a detached thread can run the handler during exit().
+  static const int event = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  stop_event_descriptor = event;
   struct sigaction action {};
   action.sa_handler = handle_stop_signal;
   action.sa_flags = SA_RESTART;
   sigaction(SIGTERM, &action, nullptr);
   sigaction(SIGINT, &action, nullptr);
-  return Descriptor(fcntl(event.get(), F_DUPFD_CLOEXEC, 0));
+  return Descriptor(fcntl(event, F_DUPFD_CLOEXEC, 0));
 }
 
 Duration read_clock(clockid_t clock_id) {

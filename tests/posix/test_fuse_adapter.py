@@ -5,7 +5,10 @@ import os
 import signal
 import stat
 import subprocess
+from contextlib import suppress
+from pathlib import Path
 
+import pytest
 from harness import list_mount_points, wait_until
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE, MIB,
                           RENAME_EXCHANGE, RENAME_NOREPLACE, allocate_range, expect_errno,
@@ -108,6 +111,22 @@ def test_sigterm_commits_open_files_and_unmounts(cluster, paths):
         os.close(descriptor)
     assert list_mount_points(cluster.directory) == [paths[1].parent]
     assert paths[1].read_bytes() == b"frame"
+
+
+def test_sigterm_on_a_thread_with_its_own_descriptors_ends_the_process(cluster):
+    """kill() with a thread's id signals the process, and prefers that thread."""
+    pid = cluster.get_pid("mount-0")
+    # Such a thread holds the clone of the mount. Its descriptor 0 is no standard input.
+    thread_ids = []
+    for path in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(FileNotFoundError):
+            if os.readlink(path / "fd/0") == "/":
+                thread_ids.append(int(path.name))
+    if not thread_ids:
+        pytest.skip("the daemon has no clone of its mount")
+    os.kill(thread_ids[0], signal.SIGTERM)
+    wait_until(lambda: not cluster.is_running("mount-0"), "mount-0 exited")
+    assert cluster.get_member("mount-0")["state"] == "left"
 
 
 def test_unmount_ends_the_process(cluster):
