@@ -123,6 +123,8 @@ Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
                                       std::function<bool()> is_interrupted) {
   Result<BufferList> result = co_await read_current_data(
       *components_, handle, offset, length, is_interrupted);
+  handle->inode->max_read_version = std::max(
+      handle->inode->max_read_version, handle->reader.get_max_write_version());
   if (result.has_error()) {
     components_->failures.report_failed_read(handle->inode->id,
                                              result.get_error());
@@ -182,7 +184,7 @@ void Client::record_dropped_pages(FileHandle* handle, uint64_t offset,
                                   uint64_t length, const Error& error) {
   handle->inode->writer->record_dropped_pages(
       error, offset, length,
-      std::max(handle->write_version, handle->reader.get_max_write_version()));
+      std::max(handle->write_version, handle->inode->max_read_version));
   if (!std::exchange(handle->is_failed_close_reported, true)) {
     components_->failures.report_failure(handle->inode->id, error);
   }

@@ -50,6 +50,9 @@ struct OpenInode {
   // A read that starts before this time counts as the retry of one that timed
   // out.
   TimePoint read_retry_end = TimePoint::min();
+  // The highest Attributes.write_version that a read through any handle has
+  // seen. All handles share the kernel's pages.
+  uint64_t max_read_version = 0;
 };
 
 struct FileHandle {

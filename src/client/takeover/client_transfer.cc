@@ -24,7 +24,7 @@ void save_handle(const FileHandle& handle, State::Handle& message) {
   if (generation) message.set_generation(to_integer(*generation));
   message.set_open_cursor(to_integer(open_cursor));
   message.set_report_cursor(to_integer(report_cursor));
-  message.set_write_version(write_version);
+  message.set_write_version(std::max(write_version, inode->max_read_version));
   message.set_lock_cursor(to_integer(lock_cursor));
   message.set_has_written(has_written);
   message.set_has_returned_earlier_loss(has_returned_earlier_loss);
@@ -246,10 +246,11 @@ void ClientTransfer::load_membership(const State& state) {
 }
 
 void ClientTransfer::save_inode(const OpenInode& inode, State::Inode& message) {
-  // The handles give the counts.
+  // The handles give the counts, and have `max_read_version`.
   const auto& [table, id, validated_generation, is_close_awaited, writer,
                lock_owners, pending_unlock_count, handle_count,
-               closing_handle_count, writable_handles, read_retry_end] = inode;
+               closing_handle_count, writable_handles, read_retry_end,
+               max_read_version] = inode;
   message.set_inode_id(to_integer(id));
   message.set_validated_generation(to_integer(validated_generation));
   message.set_is_close_awaited(is_close_awaited);
