@@ -188,6 +188,8 @@ class PageWriter {
                       uint64_t offset, uint64_t length, const Error& error);
   void record_lost_read(InodeId inode_id, uint64_t offset);
   Task<void> wait_for_page_writes(InodeId inode_id);
+  // See FailureReporter::PageHooks.
+  Task<void> settle_stores(InodeId inode_id);
   Task<void> drop_refused_pages(std::shared_ptr<File> file);
   void detect_laundering(File& file, uint64_t offset, uint64_t length);
   // These two return false if the lease has lapsed before the client took the

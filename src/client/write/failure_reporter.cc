@@ -109,7 +109,18 @@ void FailureReporter::report_data_loss(const proto::ReportDataLoss& report,
 }
 
 void FailureReporter::report_intact_file(InodeId inode_id, LeaseEpoch epoch) {
+  if (!page_hooks_.can_have_stores(inode_id))
+    return report_data_loss(make_intact_report(inode_id, epoch));
+  ++pending_report_count_;
+  runtime_.spawn(report_after_stores(inode_id, epoch));
+}
+
+// It waits outside the file's queue, because a writeback waits for that queue.
+Task<void> FailureReporter::report_after_stores(InodeId inode_id,
+                                                LeaseEpoch epoch) {
+  co_await page_hooks_.settle_stores(inode_id);
   report_data_loss(make_intact_report(inode_id, epoch));
+  finish_report();
 }
 
 void FailureReporter::report_unknown_lease(InodeId inode_id,
@@ -178,7 +189,7 @@ Task<void> FailureReporter::send_loss_reports(InodeId inode_id) {
   for (auto& queue = loss_reports_.at(inode_id); !queue.empty();
        queue.pop_front()) {
     LossReport& next = queue.front();
-    proto::ReportDataLoss& report = *next.mutation.mutable_report_data_loss();
+    const proto::ReportDataLoss& report = next.mutation.report_data_loss();
     const LeaseEpoch epoch{report.lease_epoch()};
     if (next.commit) {
       const bool is_applied =
@@ -191,10 +202,14 @@ Task<void> FailureReporter::send_loss_reports(InodeId inode_id) {
             inode_id);
         intact_epoch = epoch;
         next.commit->on_applied();
+        report_intact_file(inode_id, epoch);
       }
     }
     // This includes a later report that the writer was notified.
-    if (epoch == intact_epoch) report = make_intact_report(inode_id, epoch);
+    if (epoch == intact_epoch && !report.is_intact()) {
+      finish_report();
+      continue;
+    }
     const Result<proto::MutationResult> result =
         co_await run_mutation(next.mutation);
     if (!result.has_error() && result.get_value().lease_epoch() != 0)

@@ -22,6 +22,15 @@ struct UnansweredCommit {
 // store's events, and marks the files that lack them.
 class FailureReporter {
  public:
+  // For a client whose files can have dirty pages outside it.
+  struct PageHooks {
+    std::function<bool(InodeId)> can_have_stores = [](InodeId) {
+      return false;
+    };
+    // Completes once each earlier store is accepted or reported as dropped.
+    std::function<Task<void>(InodeId)> settle_stores;
+  };
+
   FailureReporter(Runtime& runtime, Membership& membership,
                   MetadataClient& metadata)
       : runtime_(runtime), membership_(membership), metadata_(metadata) {}
@@ -32,6 +41,8 @@ class FailureReporter {
       std::function<void(InodeId, LeaseEpoch)> handler) {
     unknown_lease_handler_ = std::move(handler);
   }
+
+  void set_page_hooks(PageHooks hooks) { page_hooks_ = std::move(hooks); }
 
   // Sends the report in the background. It outlasts a fence, which is a common
   // cause of the failure.
@@ -44,6 +55,7 @@ class FailureReporter {
   void report_data_loss(const proto::ReportDataLoss& report,
                         std::optional<UnansweredCommit> commit = std::nullopt);
   // Such a report for a write lease that has failed without uncommitted data.
+  // It follows the reports of the stores that this failure drops.
   void report_intact_file(InodeId inode_id, LeaseEpoch epoch);
   // The same for a lease that `generation` may have acquired without a reply.
   void report_unknown_lease(InodeId inode_id, Generation generation);
@@ -85,6 +97,7 @@ class FailureReporter {
   Task<void> send_report(proto::Mutation mutation);
   Task<void> look_up_created_file(proto::Query query,
                                   std::function<void(InodeId)> handler);
+  Task<void> report_after_stores(InodeId inode_id, LeaseEpoch epoch);
   // False if that is unknown.
   Task<bool> is_commit_applied(InodeId inode_id, proto::Slice last_slice);
   Task<void> send_loss_reports(InodeId inode_id);
@@ -93,6 +106,7 @@ class FailureReporter {
   Membership& membership_;
   MetadataClient& metadata_;
   std::function<void(InodeId, LeaseEpoch)> unknown_lease_handler_;
+  PageHooks page_hooks_;
   uint64_t pending_report_count_ = 0;
   Condition report_completed_{runtime_};
   // The first of each queue is in flight.
