@@ -6,6 +6,9 @@ Found by independent tests of the client, by models (N452, N454).
 
 **Cause.** A server with a stalled disk answers probes, and shows no backlog before it has had a write. So a write tried them in turn, for 3, 6, 12, 24 and 48 s, or for 30 s each if an ended stall counted as a [long disk call](bug-slow-array-fails-close.md#long-disk-calls).
 
+A timeout suspends all LUNs of a server, but those without a backlog return after 0.1 s, so a write can try one server several times. That is why the control of `writes/ended_stall_fails_close`, with three stalled
+servers of six LUNs each, failed in 3 of 8 runs: one mount's log shows six timeouts, the last of 24 s. With the fix, it passed 5 of 5.
+
 **Fix.** After a timeout in a backlog, the old timeout is only an upper bound. The LUNs that are not suspended divide what remains of half of `operation_timeout`, with at least 3 s each.
 A write waits longer only for the last LUN, or for three times the longest call that has ended since the abandoned write was sent. On a slow array the abandoned calls end, so the timeout still grows. On stalled disks none does.
 No write waits longer than before, a first attempt is unchanged, and a resend still uses new space.
@@ -18,6 +21,8 @@ Simulated seconds until every `close` has returned, with one working server and 
 | 4 × 4 | 21 | 9 | 21 | 9 |
 | 8 × 1 | 45 | 16 | EIO | 30 |
 | 16 × 1 | EIO | 36 | EIO | 34 |
+
+On a real cluster with 7 of 8 servers stalled, none of 288 files failed, and the slowest took 36 s.
 
 **Options.** Each ran on the same 114 simulated slow arrays: 2 to 16 servers of 70 to 400 KB/s, 1 or 8 writers, one seed, some with a stalled server too.
 
