@@ -7,27 +7,12 @@
 
 #include <algorithm>
 #include <fstream>
-#include <set>
 
 namespace arenafs::fuse {
-namespace {
 
-struct MountRow {
-  int id = 0;
-  int parent_id = 0;
-  // False for the bind mount of a subdirectory.
-  bool is_root = false;
-  MountLocation location;
-  std::string source;
-  // Of the mount and of its file system.
-  std::set<std::string> options;
-  // The tags of the optional fields, such as "shared".
-  std::set<std::string> propagation;
-};
-
-std::vector<MountRow> list_mounts() {
+std::vector<MountRow> list_mounts(const std::string& process_path) {
   std::vector<MountRow> mounts;
-  std::ifstream table("/proc/self/mountinfo");
+  std::ifstream table(process_path + "/mountinfo");
   for (std::string line; std::getline(table, line);) {
     const std::vector<std::string> fields = absl::StrSplit(line, ' ');
     if (fields.size() < 10) continue;
@@ -35,6 +20,7 @@ std::vector<MountRow> list_mounts() {
     mount.id = std::stoi(fields[0]);
     mount.parent_id = std::stoi(fields[1]);
     mount.is_root = fields[3] == "/";
+    absl::CUnescape(fields[3], &mount.root_path);
     mount.location.device =
         makedev(std::stoi(fields[2]),
                 std::stoi(fields[2].substr(fields[2].find(':') + 1)));
@@ -47,8 +33,7 @@ std::vector<MountRow> list_mounts() {
   return mounts;
 }
 
-// Returns -1 on failure.
-int read_mount_id(const std::string& path, int directory = AT_FDCWD) {
+int read_mount_id(const std::string& path, int directory) {
   struct statx status {};
   return statx(directory, path.c_str(),
                AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT | AT_EMPTY_PATH,
@@ -57,7 +42,6 @@ int read_mount_id(const std::string& path, int directory = AT_FDCWD) {
              : -1;
 }
 
-// Whether the path of `mount` leads through a directory of `device`.
 bool is_below_device(const std::vector<MountRow>& mounts, const MountRow& mount,
                      dev_t device) {
   for (const MountRow* row = &mount; row->parent_id != row->id;) {
@@ -72,8 +56,6 @@ bool is_below_device(const std::vector<MountRow>& mounts, const MountRow& mount,
   }
   return false;
 }
-
-}  // namespace
 
 std::optional<MountLocation> find_mount(dev_t device,
                                         const std::string& preferred_path) {

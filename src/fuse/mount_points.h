@@ -3,10 +3,37 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "fuse/own_mount.h"
 
 namespace arenafs::fuse {
+
+struct MountRow {
+  int id = 0;
+  int parent_id = 0;
+  // False for the bind mount of a subdirectory.
+  bool is_root = false;
+  // The path of the mount's root in its file system.
+  std::string root_path;
+  MountLocation location;
+  std::string source;
+  // Of the mount and of its file system.
+  std::set<std::string> options;
+  // The tags of the optional fields, such as "shared".
+  std::set<std::string> propagation;
+};
+
+// Returns the mounts below the root directory of a process.
+std::vector<MountRow> list_mounts(
+    const std::string& process_path = "/proc/self");
+
+// Returns -1 on failure.
+int read_mount_id(const std::string& path, int directory = AT_FDCWD);
+
+// Whether the path of `mount` leads through a directory of `device`.
+bool is_below_device(const std::vector<MountRow>& mounts, const MountRow& mount,
+                     dev_t device);
 
 // Returns a path that leads to the root of `device`: `preferred_path` if that
 // does.

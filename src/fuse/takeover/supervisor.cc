@@ -1,6 +1,7 @@
 #include "fuse/takeover/supervisor.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <spawn.h>
@@ -20,6 +21,7 @@
 #include "fuse/mount_points.h"
 #include "fuse/transport/connection_watchdog.h"
 #include "fuse/transport/dead_mount.h"
+#include "fuse/transport/mount_copies.h"
 #include "system/descriptor.h"
 #include "system/system_runtime.h"
 
@@ -37,6 +39,8 @@ constexpr const char* kDeadMountVariable = "ARENAFS_DEAD_MOUNT";
 constexpr const char* kFlagsVariable = "ARENAFS_DEAD_MOUNT_FLAGS";
 // There too, if it exists, the path of a recent mount inside that one.
 constexpr const char* kSubmountVariable = "ARENAFS_DEAD_MOUNT_SUBMOUNT";
+// There too, recent results of list_submount_parents(), separated by commas.
+constexpr const char* kParentsVariable = "ARENAFS_DEAD_MOUNT_SUBMOUNT_PARENTS";
 constexpr int kFirstInheritedDescriptor = 3;
 constexpr Duration kMinRestartDelay = 100ms;
 constexpr Duration kMaxRestartDelay = 5s;
@@ -146,6 +150,12 @@ class Supervisor {
     const auto [older, newer] = std::exchange(submount_samples_, {});
     return newer ? newer : older;
   }
+  // Returns the copies of the daemon's mount that had a submount at that time.
+  std::set<int> take_submount_parents() {
+    auto [older, newer] = std::exchange(parent_samples_, {});
+    older.merge(newer);
+    return older;
+  }
 
  private:
   // If a lookup is in progress when the connection ends, the kernel detaches
@@ -155,6 +165,7 @@ class Supervisor {
     if (!device_ || now < sample_time_ + 1s) return;
     sample_time_ = now;
     submount_samples_ = {submount_samples_.second, find_submount(*device_)};
+    parent_samples_ = {parent_samples_.second, list_submount_parents(*device_)};
   }
 
   const sigset_t signals_ = prepare_supervision();
@@ -163,6 +174,7 @@ class Supervisor {
   std::chrono::steady_clock::time_point sample_time_;
   std::pair<std::optional<std::string>, std::optional<std::string>>
       submount_samples_;
+  std::pair<std::set<int>, std::set<int>> parent_samples_;
 };
 
 // Returns the wait status.
@@ -233,8 +245,9 @@ int run_daemons(std::string mount_point) {
         convert_to_exit_code(run_daemon(supervisor, executable_path, dead));
     if (std::chrono::steady_clock::now() - start_time > kMaxRestartDelay)
       delay = kMinRestartDelay;
-    const std::optional<MountLocation> replaced = std::exchange(
-        dead, locate_dead_mount(supervisor.take_device(), mount_point));
+    const std::optional<dev_t> device = supervisor.take_device();
+    const std::optional<MountLocation> replaced =
+        std::exchange(dead, locate_dead_mount(device, mount_point));
     if (!dead) {
       // Before Linux 6.5, it can have stayed below the mount that has ended.
       if (replaced) detach_dead_mount(*replaced);
@@ -243,6 +256,11 @@ int run_daemons(std::string mount_point) {
     mount_point = dead->path;
     if (const std::optional<std::string> path = supervisor.take_submount())
       setenv(kSubmountVariable, path->c_str(), /*replace=*/1);
+    if (device) {
+      setenv(kParentsVariable,
+             absl::StrJoin(supervisor.take_submount_parents(), ",").c_str(),
+             /*replace=*/1);
+    }
     if (!supervisor.is_stopping()) {
       spdlog::error("the daemon has ended with exit_code={}; mounting {} again",
                     code, mount_point);
@@ -361,6 +379,16 @@ std::optional<MountLocation> find_replaced_mount(
 std::optional<std::string> find_lost_submount(const MountLocation& dead) {
   const char* path = std::getenv(kSubmountVariable);
   return path != nullptr ? path : find_submount(dead);
+}
+
+std::set<int> list_recent_submount_parents() {
+  const char* text = std::getenv(kParentsVariable);
+  std::set<int> mount_ids;
+  for (const auto field : absl::StrSplit(text != nullptr ? text : "", ',')) {
+    if (int mount_id = 0; absl::SimpleAtoi(field, &mount_id))
+      mount_ids.insert(mount_id);
+  }
+  return mount_ids;
 }
 
 std::vector<std::string> list_replaced_flags() {

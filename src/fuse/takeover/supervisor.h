@@ -7,6 +7,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,7 +49,9 @@ std::optional<MountLocation> find_replaced_mount(
 // Returns the path of a mount that was inside `dead` when its daemon ended. No
 // path reaches it, so a replacement would uncover the directory below it.
 std::optional<std::string> find_lost_submount(const MountLocation& dead);
-// The options of that mount that override the arguments.
+// The results of list_submount_parents() shortly before that end.
+std::set<int> list_recent_submount_parents();
+// The options of the dead mount that override the arguments.
 std::vector<std::string> list_replaced_flags();
 
 inline constexpr dev_t kNoDevice = 0;

@@ -5,6 +5,8 @@
 
 #include <filesystem>
 
+#include "fuse/takeover/supervisor.h"
+#include "fuse/transport/mount_copies.h"
 #include "fuse/transport/mount_replacement.h"
 #include "system/descriptor.h"
 
@@ -59,6 +61,8 @@ void detach_dead_mount(const MountLocation& mount) {
 Result<void> replace_dead_mount(const MountLocation& dead, int root) {
   const Descriptor target = open_dead_mount(dead);
   if (target.get() < 0) return make_unmounted_error(dead);
+  RETURN_IF_ERROR(
+      retain_restricted_copies(target.get(), list_recent_submount_parents()));
   if (replace_mount(dead, target.get(), root)) return {};
   return make_error(ErrorCode::kIoError,
                     "cannot replace the dead mount at {}: {}", dead.path,

@@ -17,7 +17,8 @@ bool is_dead_mount(const MountLocation& mount);
 // Has no effect unless is_dead_mount().
 void detach_dead_mount(const MountLocation& mount);
 
-// As replace_mount(). Fails unless is_dead_mount().
+// As replace_mount(), after retain_restricted_copies(). Fails unless
+// is_dead_mount().
 Result<void> replace_dead_mount(const MountLocation& dead, int root);
 
 Error make_unmounted_error(const MountLocation& dead);

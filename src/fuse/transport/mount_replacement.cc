@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <thread>
 
@@ -88,20 +89,15 @@ bool replace_by_propagation(const MountLocation& old, int old_root,
     if (!parent) break;
     Descriptor next = propagate_beneath(old, *parent, get_detached_root());
     const std::optional<MountLocation> covered = find_covered_mount(old_root);
-    if (covered && covered->contains_inode(new_status)) {
-      if (!detach_mount(old_root)) return false;
-      if (!parent->is_shared) set_propagation(old.path, MS_SLAVE);
-      return true;
-    }
+    if (covered && covered->contains_inode(new_status))
+      return detach_mount(old_root);
     if (next.get() < 0) break;
     clone.emplace(std::move(next));
   }
   return attach_mount(get_detached_root(), old_root, "");
 }
 
-}  // namespace
-
-bool replace_mount(const MountLocation& old, int old_root, int new_root) {
+bool attach_and_detach(const MountLocation& old, int old_root, int new_root) {
   if (may_use_newer_kernel_features() &&
       attach_mount(new_root, old_root, "", kBeneathFlag))
     return detach_mount(old_root);
@@ -112,6 +108,33 @@ bool replace_mount(const MountLocation& old, int old_root, int new_root) {
     umount2(old.path.c_str(), MNT_DETACH);
   errno = error_number;
   return false;
+}
+
+uint64_t get_propagation_type(const MountRow& row) {
+  if (row.propagation.contains("shared")) return MS_SHARED;
+  return row.propagation.contains("unbindable") ? MS_UNBINDABLE : MS_SLAVE;
+}
+
+}  // namespace
+
+bool replace_mount(const MountLocation& old, int old_root, int new_root) {
+  const std::vector<MountRow> mounts = list_mounts();
+  const auto row =
+      std::ranges::find(mounts, read_mount_id("", old_root), &MountRow::id);
+  if (row == mounts.end()) {
+    errno = ENOENT;
+    return false;
+  }
+  const mount_attr attributes{.attr_set = MOUNT_ATTR_NOSYMFOLLOW};
+  if (row->options.contains("nosymfollow") &&
+      syscall(SYS_mount_setattr, new_root, "", AT_EMPTY_PATH, &attributes,
+              sizeof(attributes)) != 0) {
+    return false;
+  }
+  if (!attach_and_detach(old, old_root, new_root)) return false;
+  // Without peers, MS_SLAVE results in a private mount.
+  set_propagation(old.path, get_propagation_type(*row));
+  return true;
 }
 
 }  // namespace arenafs::fuse
