@@ -4,6 +4,8 @@
 # Builds the preset (default: both), and runs the unit tests, the simulation and
 # the cluster tests without the markers `long` and `case`. Fails on a sanitizer
 # report from any process, even one whose exit code no test reads.
+#
+#   ARENAFS_CTEST_EXCLUSION=REGEX  omits the matching tests of ctest
 # shellcheck source-path=SCRIPTDIR
 source "$(dirname "$0")/common.sh"
 
@@ -33,9 +35,13 @@ export UBSAN_OPTIONS=$COMMON_OPTIONS:abort_on_error=1
 export LSAN_OPTIONS=suppressions=$PWD/scripts/leak-suppressions.txt:print_suppressions=0
 export TSAN_OPTIONS=$COMMON_OPTIONS:suppressions=$PWD/scripts/race-suppressions.txt
 
+exclusion=${ARENAFS_CTEST_EXCLUSION:-^$}
+# The simulation has one thread, and a shard of it takes up to 18 GB with ThreadSanitizer.
+[[ $PRESET == asan ]] || exclusion+='|^cluster_simulation_test'
+
 exit_code=0
 ctest --test-dir "$ARENAFS_BUILD_DIRECTORY" --parallel "$(get_job_count 2048)" \
-  --output-on-failure || exit_code=1
+  --exclude-regex "$exclusion" --output-on-failure || exit_code=1
 run_pytest -m 'not long and not case' "${@:2}" || exit_code=1
 
 if ! rmdir "$report_directory" 2>/dev/null; then
