@@ -18,13 +18,13 @@
 
 **Cause.** The fence ended the quarantine of the old server's arenas, although only the array stood between its write and them.
 
-**Fix.** The [extended quarantine](../docs/fencing.md#extended-quarantine). The server that has fenced a writer by `scsi`, `nvme` or `agent` says so in `ReleaseLun`. The leader then commits
+**Fix.** The [extended quarantine](../docs/fencing.md#extended-quarantine). The server that has fenced a writer by `scsi` or `nvme` says so in `ReleaseLun`. The leader then commits
 an attestation instead of the release. That confirms the members' fences and keeps the arenas, and 0.9.0 applies both commands alike. The release follows from the old server itself, or from the leader.
 An old server can write only inside the grants that it had admitted, and each range of a grant has one content (I2), so the write is harmless until then.
 
 | Choice | Reason |
 |---|---|
-| 120 s | Twice the longest usual command timeout of a SCSI or NVMe host. It covers the writes of a dead host that an array or an NFS server still completes |
+| 120 s | Twice the longest usual command timeout of a SCSI or NVMe host. It covers the writes of a dead host that an array still completes |
 | No limit while the old server reports a request | That is the likeliest case: its writes wait in dm-multipath, and are sent when the array has restarted without its reservations |
 | A shortage ends it | On a small volume the old server's arenas can be all the free space, and an ordinary failover must fail no call |
 | The trash and `statfs` count those arenas as free | Otherwise a failover of a small volume would purge the trash, and `fallocate` would give ENOSPC |
@@ -39,15 +39,22 @@ An old server can write only inside the grants that it had admitted, and each ra
 | A witness slot | Each server has its own. Only a successor of the same name and machine shares it, and loses at most the newer of its two copies, until its next write |
 
 **Cost.** After the death of a server, `status` shows its granted arenas as withheld for 120 s, and `lun remove` cannot use them. On a volume whose other arenas are all granted, one writer waits up to 500 ms longer.
-If the leader and the LUN's owner both change within the extension, the repeated fence has no proof: `scsi` resets the logical unit once more, and `nvme` and `agent` keep the arenas until the old server runs again (J46).
+If the leader and the LUN's owner both change within the extension, the repeated fence has no proof: `scsi` resets the logical unit once more, and `nvme` keeps the arenas until the old server runs again (J46).
 A leader or an owner of 0.9.0 extends nothing.
 
 **Tests.** `FailoverTest.HeldWriteIsHarmlessAfterTheLossOfTheReservation` and `QuarantineLastsWhileTheFencedServerReportsARequest`, which report a changed extent without the fix,
-`QuarantineOfADeadServerEndsByItself`, `ShortageEndsTheQuarantineOfAFencedServer`, `ExtendedQuarantineCountsAsFreeForMounts`, `TrashTest.ReleasableQuarantineCausesNoPurge`, `QuarantineExtensionsTest` and `test_only_a_fence_agent_excludes_an_earlier_boot`.
+`QuarantineOfADeadServerEndsByItself`, `ShortageEndsTheQuarantineOfAFencedServer`, `ExtendedQuarantineCountsAsFreeForMounts`, `TrashTest.ReleasableQuarantineCausesNoPurge` and `QuarantineExtensionsTest`.
+
+**What the first version broke.** An independent test, by a model, found three regressions, all because a new leader does not know of the fence.
+
+| Regression | Fix |
+|---|---|
+| With `agent`, the repeated fence powered off a host that had restarted, or failed for good because the host was off | `agent` gets no extension, so its part of J3 is open as before. It needs the fence in the state, and so new rules (`fences/election_powers_off_rebooted_host`, `fences/restart_forgets_completed_fence`) |
+| Until the fence was repeated, the trash was purged for the withheld arenas, and `fallocate` gave ENOSPC | For its first 20 s, a leader counts the arenas of each attested writer with a reservation as free (`ExtendedQuarantineCountsAsFreeForMounts`) |
 
 ## Open (J3)
 
-`fences/cleared_reservation_undoes_fence` and `J3ReplacedNvmeKeyKeepsItsWrites` show that the write itself still lands. It overwrites new data only after 120 s of silence, or after a shortage.
+`fences/cleared_reservation_undoes_fence` and `J3ReplacedNvmeKeyKeepsItsWrites` show that the write itself still lands. With a reservation, it overwrites new data only after 120 s of silence, or after a shortage.
 
 **No fix exists for that rest.** Take two runs: in one the old host is dead, and in the other it is paused with a write in its kernel. The other machines see the same in both, for any length of time. In the first, the arenas must
 return without an administrator, and before a write fails for lack of space. So they return in the second too. If the array then accepts the write, no program of ours is on its path, and it lands in reused space.

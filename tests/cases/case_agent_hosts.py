@@ -6,7 +6,7 @@ import uuid
 
 from administration import edit_config
 from case_faults import attach_loop_devices
-from case_setup import ARENAFS, create_cluster_with_cleanups, run_and_print
+from case_setup import ARENAFS, MIB, create_cluster_with_cleanups, run_and_print
 from harness import wait_until
 
 BOOT_SCRIPT = ("umount --all --lazy --no-canonicalize --types fuse.arenafs,fuseblk.arenafs; "
@@ -74,3 +74,23 @@ def start_agent_cluster():
         cluster.start_process("block-1")
         cluster.run_command("wait-healthy")
         yield cluster
+
+
+def fence_first_server(cluster):
+    """Kills block-0 while the mounts have grants, and returns once the agent has fenced it."""
+    for path in cluster.get_mount_paths():
+        (path / f"frame-{path.name}").write_bytes(bytes(8 * MIB))
+    cluster.kill("block-0")
+    wait_until(lambda: {lun["server"] for lun in cluster.get_status()["luns"]} == {"block-1"},
+               "the LUNs have moved")
+    for index in range(2):
+        cluster.run_command("fence", f"mount-{index}")
+        cluster.wait_until_writable(index)
+    wait_until(lambda: not list_unfenced_names(cluster), "block-0 is fenced")
+
+
+def restart_servers(cluster, *names):
+    cluster.kill(*names, signal_number=signal.SIGTERM)
+    for name in names:
+        cluster.start_process(name)
+    wait_until(lambda: cluster.run_command("status", check=False).stdout, "a replica leads")

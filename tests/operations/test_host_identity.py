@@ -145,12 +145,7 @@ def test_only_a_fence_agent_excludes_an_earlier_boot(exit_stack, start_cluster, 
         expect_refusal(cluster, "lun", "move", *lun_ids, "--timeout", "5s",
                        message="has not fenced block-0")
         cluster.run_command("lun", "move", *lun_ids, "--attest-off", "block-0")
-    else:
-        cluster.run_command("lun", "move", *lun_ids)
     cluster.run_command("fence", "mount-0")
-    assert cluster.get_status()["withheld_bytes"] > 0
-    if method == "agent":
-        cluster.run_command("lun", "move", *lun_ids, "--reuse-space")
     assert (cluster.get_status()["withheld_bytes"] == 0) == (method == "agent")
 
 

@@ -197,11 +197,7 @@ TEST_P(FailoverTest, ServerWhoseStorageStaysAwayIsFenced) {
     publish_frames("old");
     const auto end_fault = start_fault(fault);
     publish_frames("new");
-    scenario.cluster.request_fence("client0");
-    EXPECT_TRUE(scenario.cluster.wait_until(
-        [&] { return scenario.get_confirmed_fence_count() > 0; }, 15s));
-    EXPECT_TRUE(scenario.cluster.wait_until(
-        [&] { return count_unreleased_writers() == 0; }, 121s));
+    expect_no_unfenced_writer(15s);
     end_fault();
     EXPECT_EQ(scenario.finish_run(), "");
   }
@@ -315,6 +311,13 @@ TEST_P(FailoverTest, ExtendedQuarantineCountsAsFreeForMounts) {
   scenario.simulation.advance_clock(10s);
   ASSERT_GT(get_usage().withheld_bytes(), 0);
   EXPECT_EQ(get_usage().free_bytes(), expected_free_bytes);
+  Node& leader = *scenario.cluster.find_leader();
+  leader.process->crash();
+  scenario.cluster.start_node(leader);
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(get_usage().free_bytes(), expected_free_bytes);
+    scenario.simulation.advance_clock(250ms);
+  }
   scenario.cluster.start_node(*scenario.block_servers[0]);
   EXPECT_EQ(scenario.finish_run(), "");
 }

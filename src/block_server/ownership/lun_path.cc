@@ -33,7 +33,8 @@ LunPath::LunPath(Runtime& runtime, LeaderChannel& leader,
       leader_(leader),
       lun_id_(lun.id),
       fence_(std::move(fence)),
-      relies_on_storage_(lun.fence != FenceMethod::kProcess),
+      relies_on_storage_(lun.fence == FenceMethod::kScsi ||
+                         lun.fence == FenceMethod::kNvme),
       route_received_(runtime) {
   description_.set_server_name(server.name);
   description_.set_server_address(server.address);

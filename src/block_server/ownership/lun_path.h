@@ -64,7 +64,8 @@ class LunPath {
   LeaderChannel& leader_;
   const LunId lun_id_;
   const std::unique_ptr<LunFence> fence_;
-  // Only the method `process` observes the end of the fenced writes.
+  // Only for a reservation. A new leader repeats the fence of an extended
+  // quarantine, which with `agent` could power off a host that has restarted.
   const bool relies_on_storage_;
   proto::LunPath description_;
   std::string released_identity_;

@@ -2,7 +2,21 @@
 
 #include <algorithm>
 
+#include "metadata/lun_routes.h"
+
 namespace arenafs::metadata_server {
+
+void QuarantineExtensions::inherit_extensions(const metadata::State& state,
+                                              TimePoint now) {
+  inheritance_expiry_ = now + kInheritanceTimeout;
+  for (const auto& [lun_id, row] : state.luns.get_rows()) {
+    const proto::Lun route = metadata::load_route(row);
+    for (const proto::UnfencedWriter& writer : route.unfenced_writers()) {
+      if (writer.is_attested_off() && !writer.path().is_fence_destructive())
+        inherited_keys_.emplace(to_integer(lun_id), writer.incarnation());
+    }
+  }
+}
 
 void QuarantineExtensions::record_fence(const proto::Lun& lun,
                                         uint64_t incarnation, TimePoint now) {
@@ -44,6 +58,7 @@ void QuarantineExtensions::remove_fenced_writers(proto::Lun& lun) const {
 metadata::LunSet QuarantineExtensions::list_luns() const {
   metadata::LunSet luns;
   for (const auto& [key, extension] : extensions_) luns.set(key.first);
+  for (const Key& key : inherited_keys_) luns.set(key.first);
   return luns;
 }
 
@@ -87,6 +102,9 @@ QuarantineExtensions::Plan QuarantineExtensions::plan_changes(
   });
   std::erase_if(waived_keys_,
                 [&](const Key& key) { return !current_keys.contains(key); });
+  std::erase_if(inherited_keys_, [&](const Key& key) {
+    return now >= inheritance_expiry_ || !current_keys.contains(key);
+  });
   return plan;
 }
 

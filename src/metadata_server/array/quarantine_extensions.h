@@ -11,8 +11,8 @@
 
 namespace arenafs::metadata_server {
 
-// A fence by a reservation or a power-off relies on the storage: on an array
-// that keeps its reservations, and that has ended the writes of a dead host. So
+// A fence by a reservation relies on the storage: on an array that keeps its
+// reservations, and that has ended the writes of a dead host. So
 // the arenas that such a writer could write stay in quarantine after its fence,
 // until it reports its own drain, kDuration has passed, or space is short.
 //
@@ -25,6 +25,9 @@ class QuarantineExtensions {
   // A writer waits this long for other space.
   static constexpr Duration kShortageTimeout = 500ms;
 
+  // A new leader repeats a fence after about 2 s.
+  static constexpr Duration kInheritanceTimeout = 20s;
+
   struct Plan {
     // They let the fences of members be confirmed.
     std::vector<proto::ChangeLunRoute> attestations;
@@ -32,6 +35,9 @@ class QuarantineExtensions {
     std::vector<std::pair<uint32_t, uint64_t>> releases;
   };
 
+  // Call it at the start of the term. For kInheritanceTimeout, list_luns() also
+  // has each LUN that can have had an extension under the earlier leader.
+  void inherit_extensions(const metadata::State& state, TimePoint now);
   // Has no effect unless `incarnation` is an unfenced writer of `lun`.
   void record_fence(const proto::Lun& lun, uint64_t incarnation, TimePoint now);
   // Restarts kDuration if the writer of `path` reports an undrained request.
@@ -65,6 +71,8 @@ class QuarantineExtensions {
 
   std::map<Key, Extension> extensions_;
   std::set<Key> waived_keys_;
+  std::set<Key> inherited_keys_;
+  TimePoint inheritance_expiry_{};
 };
 
 }  // namespace arenafs::metadata_server
