@@ -37,6 +37,12 @@ Argument = str | int | Path
 Value = TypeVar("Value")
 
 
+def has_sanitizer(*names: str) -> bool:
+    """`names` are "asan" or "tsan"."""
+    executable = ARENAFS.read_bytes()
+    return any(f"__{name}_init".encode() in executable for name in names)
+
+
 def wait_until(predicate: Callable[[], Value], description: str,
                timeout: float | None = None) -> Value:
     """Polls `predicate` and returns its first true result. No commit extends a given `timeout`."""

@@ -14,13 +14,13 @@ from pathlib import Path
 
 import pytest
 
-from harness import ARENAFS, wait_until
+from harness import ARENAFS, has_sanitizer, wait_until
 
 KIB = 1 << 10
 MIB = 1 << 20
 MEMORY_LIMIT = 512 * MIB
 
-pytestmark = pytest.mark.skipif(re.search(rb"__[at]san_init", ARENAFS.read_bytes()) is not None,
+pytestmark = pytest.mark.skipif(has_sanitizer("asan", "tsan"),
                                 reason="a sanitizer multiplies the resident size")
 
 

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from harness import wait_until
+from harness import has_sanitizer, wait_until
 from volume import (KIB, MIB, generate_contents, get_capacity, get_used_bytes, punch_hole,
                     try_write_file, wait_for_used_bytes)
 
@@ -146,7 +146,9 @@ def test_file_is_compacted_during_random_overwrites(cluster, size):
         with repeat_in_background(overwrite_batch):
             # Without compaction, this leaves more than four times `size` in use.
             wait_until(lambda: sum(batch_sizes) >= 5 * size, "the overwrites ended", timeout=900)
-            wait_for_used_bytes(first, max_used_bytes)
+            # This sanitizer slows the compaction more than the writer, which waits for commits.
+            if not has_sanitizer("tsan"):
+                wait_for_used_bytes(first, max_used_bytes)
     wait_for_used_bytes(first, max_used_bytes)
     assert_contents(second / "image", contents)
 
