@@ -5,7 +5,9 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -100,6 +102,22 @@ def test_up_reports_paused_processes_and_leaves_them(cluster):
     result = run_arenafs("cluster", "up", cluster.directory)
     assert "mount-1 is paused" in result.stderr and "metadata-2 is paused" in result.stderr
     assert get_process_state(cluster.get_pid("mount-1")) == "T"
+
+
+def test_up_waits_for_a_new_process_that_stops_for_a_moment(cluster):
+    old_pid = cluster.get_pid("block-1")
+    cluster.kill("block-1")
+    command = cluster.start_child(ARENAFS, "cluster", "up", cluster.directory,
+                                  stderr=subprocess.PIPE)
+    pid = old_pid
+    while pid == old_pid and command.poll() is None:
+        with suppress(FileNotFoundError, ValueError):
+            pid = cluster.get_pid("block-1")
+    cluster.pause("block-1")
+    time.sleep(0.3)
+    cluster.resume("block-1")
+    assert "paused" not in command.communicate(timeout=TIMEOUT_SECONDS)[1]
+    assert command.returncode == 0
 
 
 def test_up_refills_a_deleted_replica_directory(cluster):

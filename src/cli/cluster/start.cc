@@ -102,8 +102,10 @@ class Launcher {
     return {};
   }
 
+  // A tracer can stop a child for a moment, even one that is about to fail.
   static bool is_paused(const Slot& slot) {
-    return slot.process.has_value() && slot.process->is_paused();
+    return !slot.is_child && slot.process.has_value() &&
+           slot.process->is_paused();
   }
 
   Result<void> collect_exits() {
