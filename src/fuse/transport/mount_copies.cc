@@ -132,10 +132,12 @@ bool retain_copy(const ProcessMounts& mounts, const MountRow& copy,
   const Descriptor root(syscall(SYS_openat2, mounts.root_directory.get(),
                                 copy.location.path.c_str(), &options,
                                 sizeof(options)));
-  // In these cases another mount covers `copy`, and so its replacement too.
+  // In these cases the path reaches neither `copy` nor its replacement: another
+  // mount covers it, it leads through a dead mount, or it exceeds PATH_MAX.
   if (root.get() < 0) {
     return errno == ENOENT || errno == ENOTDIR || errno == ELOOP ||
-           errno == EACCES;
+           errno == EACCES || errno == ENOTCONN || errno == ESTALE ||
+           errno == ENAMETOOLONG;
   }
   if (read_mount_id("", root.get()) != copy.id) return true;
 
