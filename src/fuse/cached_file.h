@@ -45,6 +45,9 @@ struct CachedFile {
   bool has_leased_size_update() const {
     return size_update_count > 0 && data_change_count == 0;
   }
+  bool is_lease_pinned() const {
+    return applied_setattr_count < pinning_setattr_count && !has_expired_pages;
+  }
 
   const InodeId id;
   bool is_open = true;
@@ -101,6 +104,8 @@ struct CachedFile {
   std::atomic<pid_t> lock_passer_id = 0;
   // `setattr_count` after the last one that found no O_RDWR handle.
   uint64_t unleased_setattr_count = 0;
+  // `setattr_count` after a truncation that keeps the shared lease, or zero.
+  uint64_t pinning_setattr_count = 0;
   // The drops of pages that a truncation can have erased only in the store.
   uint64_t erased_drop_count = 0;
 
@@ -116,6 +121,8 @@ struct CachedFile {
   uint64_t size_update_count = 0;
   uint64_t total_update_count = 0;
   TimePoint next_update_time = TimePoint::min();
+  // The lowerings that loads may still start beside an attribute change.
+  uint64_t remaining_lowering_count = 0;
   std::array<std::atomic<pid_t>, 16> size_updater_ids{};
   // The raises outside the lease that can still set the size. Loads wait.
   uint64_t unleased_raise_count = 0;

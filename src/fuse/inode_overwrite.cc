@@ -35,6 +35,17 @@ Task<Result<proto::Attributes>> InodeOverwrite::run_mutation(
     inodes.cancel_truncation(node_, thread_id_);
   uint64_t version = inodes.get_version(node_);
   CO_ASSIGN_OR_RETURN(proto::Attributes attributes, co_await mutation);
+  PageScope lease;
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    lease = co_await file_system_.pages.pin_lease_for_truncation(
+        get_inode_id(node_));
+  }
+  if (lease) {
+    // Another mount can have resized the file before the lease was granted.
+    const Result<proto::Attributes> current =
+        co_await file_system_.client.get_attributes(get_inode_id(node_));
+    if (!current.has_error()) attributes.set_size(current.get_value().size());
+  }
   co_await file_system_.pages.finish_resize(get_inode_id(node_));
   observe_other_changes(inodes, node_, attributes, fields);
   std::optional<uint64_t> neutral_size =

@@ -178,6 +178,19 @@ Task<Result<bool>> PageLeaseHolder::try_page_lease(
   co_return true;
 }
 
+Task<bool> PageLeaseHolder::try_shared_lease(FilePointer file) {
+  const TimePoint start_time = runtime_.get_time();
+  // The release of an exclusive lease waits for the caller's attribute change.
+  while (!needs_exclusive_lease(file->id) &&
+         (!file->is_exclusive || file->state == State::kNone)) {
+    if (file->state == State::kHeld) co_return true;
+    const Result<void> polled = co_await poll_page_lease(
+        file, start_time + (file->reads.empty() ? kTryTimeout : kMaxHoldTime));
+    if (polled.has_error()) break;
+  }
+  co_return false;
+}
+
 Task<void> PageLeaseHolder::run_lease(FilePointer file) {
   Result<void> acquired;
   while (true) {
@@ -257,7 +270,7 @@ Task<void> PageLeaseHolder::serve_and_drop_pages(FilePointer file) {
   co_await runtime_.sleep_until(file->first_load_time.value_or(grant_time) +
                                 kMinHoldTime);
   co_await wait_for_higher_files(file);
-  while ((file->has_leased_size_update() ||
+  while ((file->has_leased_size_update() || file->is_lease_pinned() ||
           (file->is_exclusive && file->attribute_change_count > 0)) &&
          client_.get_membership().is_live() &&
          file->generation == client_.get_generation()) {

@@ -39,6 +39,9 @@ class PageLeaseHolder {
   // `is_usable` does, and false if another mount does not yield promptly.
   Task<Result<bool>> try_page_lease(FilePointer file,
                                     std::function<bool()> is_usable);
+  // Waits for the shared lease for 0.3 s, or for 3 s while a READ waits too.
+  // Returns false at once if the file has or needs the exclusive one.
+  Task<bool> try_shared_lease(FilePointer file);
   void recall_lease(InodeId inode_id);
   // Holds the lease that the previous daemon of this mount has acquired.
   void adopt_lease(FilePointer file);

@@ -97,12 +97,13 @@ void StateTransfer::save_pages(FileState& state) const {
                  data_change_count, attribute_change_count,
                  buffered_write_count, neutral_change_count, setattr_count,
                  applied_setattr_count, lock_pass_count, lock_passer_id,
-                 unleased_setattr_count, erased_drop_count, kernel_size,
-                 caller_id, is_unreachable, writers, written_end,
-                 unanswered_write_count, size_update_count, total_update_count,
-                 next_update_time, size_updater_ids, unleased_raise_count,
-                 total_unleased_raise_count, has_excessive_size, early_refresh,
-                 changed] = *file;
+                 unleased_setattr_count, pinning_setattr_count,
+                 erased_drop_count, kernel_size, caller_id, is_unreachable,
+                 writers, written_end, unanswered_write_count,
+                 size_update_count, total_update_count, next_update_time,
+                 remaining_lowering_count, size_updater_ids,
+                 unleased_raise_count, total_unleased_raise_count,
+                 has_excessive_size, early_refresh, changed] = *file;
     FileState::CachedFile& message = *state.add_cached_files();
     message.set_inode_id(to_integer(id));
     message.set_has_lease(lease_state == CachedFile::LeaseState::kHeld);
