@@ -3,6 +3,7 @@
 #include <set>
 #include <tuple>
 
+#include "base/store_epoch.h"
 #include "protocol/lun_paths.h"
 
 namespace arenafs::metadata_server {
@@ -15,6 +16,13 @@ constexpr Duration kMaxPeakIdleDuration = 10s;
 // The peak loses one second in this many.
 constexpr int kPeakDecayRatio = 10;
 
+// A restore resets the LUN's incarnation to zero, until its adoption.
+bool is_restored_writer(const proto::Lun& lun,
+                        const proto::UnfencedWriter& writer) {
+  return lun.incarnation() == 0 || get_store_epoch(writer.incarnation()) <
+                                       get_store_epoch(lun.incarnation());
+}
+
 }  // namespace
 
 void MoveController::record_heartbeat(const proto::Lun& lun,
@@ -22,6 +30,14 @@ void MoveController::record_heartbeat(const proto::Lun& lun,
                                       const proto::WatchPaths::Path& path,
                                       TimePoint now) {
   const proto::LunPath* known = find_lun_path(lun, server_name);
+  const auto is_own_restored_writer = [&](const proto::UnfencedWriter& writer) {
+    return writer.path().server_name() == server_name &&
+           is_restored_writer(lun, writer);
+  };
+  if (known == nullptr &&
+      std::ranges::any_of(lun.unfenced_writers(), is_own_restored_writer)) {
+    unregistered_heartbeat_times_[{lun.lun_id(), server_name}] = now;
+  }
   if (known == nullptr || known->identity() != path.identity()) return;
   PathTimes& times = path_times_
                          .try_emplace({path.lun_id(), server_name},
@@ -235,6 +251,18 @@ bool MoveController::can_end_responsive_writer(
   return std::ranges::none_of(luns, needs_writer);
 }
 
+// A restore erases the paths, and brings back writers that can have been fenced
+// since the backup. Their server registers only after the LUN's adoption.
+bool MoveController::is_registration_pending(const proto::Lun& lun,
+                                             const proto::LunPath& writer,
+                                             TimePoint now) const {
+  if (lun.incarnation() == 0) return true;
+  const auto entry =
+      unregistered_heartbeat_times_.find({lun.lun_id(), writer.server_name()});
+  return entry != unregistered_heartbeat_times_.end() &&
+         !has_elapsed(entry->second, kMoveTimeout, now);
+}
+
 uint64_t MoveController::select_writer_to_fence(
     const proto::Lun& lun, const std::vector<proto::Lun>& luns,
     const std::string& server_name, bool is_urgent, TimePoint now) const {
@@ -250,6 +278,8 @@ uint64_t MoveController::select_writer_to_fence(
     if (path.identity().empty()) {
       return fencer_name == server_name ? writer.incarnation() : 0;
     }
+    if (path.is_fence_destructive() && is_registration_pending(lun, path, now))
+      continue;
     const bool is_awaited = is_urgent || writer.is_fence_requested();
     // A writer that has lost its storage cannot drain. Only a reservation
     // fences it without ending its other LUNs.

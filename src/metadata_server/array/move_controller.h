@@ -34,7 +34,8 @@ class MoveController {
                  TimePoint now)
       : health_(health), failback_delay_(failback_delay), start_time_(now) {}
 
-  // Has no effect unless `lun` has the path with that identity.
+  // Unless `lun` has the path with that identity, this only delays the
+  // destructive fence of a writer that a backup has restored.
   void record_heartbeat(const proto::Lun& lun, const std::string& server_name,
                         const proto::WatchPaths::Path& path, TimePoint now);
   void record_link_load(const std::string& server_name,
@@ -107,6 +108,9 @@ class MoveController {
                                  const std::vector<proto::Lun>& luns,
                                  const proto::LunPath& writer, bool is_urgent,
                                  TimePoint now) const;
+  bool is_registration_pending(const proto::Lun& lun,
+                               const proto::LunPath& writer,
+                               TimePoint now) const;
   bool has_elapsed(TimePoint start_time, Duration duration,
                    TimePoint now) const;
   bool are_most_servers_unresponsive(const std::vector<proto::Lun>& luns,
@@ -123,6 +127,9 @@ class MoveController {
   std::set<uint64_t> ended_boots_;
   // By LUN id and server name.
   std::map<std::pair<uint32_t, std::string>, PathTimes> path_times_;
+  // Likewise, for servers that have a restored unfenced writer and no path.
+  std::map<std::pair<uint32_t, std::string>, TimePoint>
+      unregistered_heartbeat_times_;
 };
 
 }  // namespace arenafs::metadata_server

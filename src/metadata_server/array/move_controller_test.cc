@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "base/store_epoch.h"
+
 namespace arenafs::metadata_server {
 namespace {
 
@@ -15,6 +17,7 @@ class MoveControllerTest : public testing::Test {
   void add_lun(const std::vector<std::string>& server_names) {
     proto::Lun& lun = luns_.emplace_back();
     lun.set_lun_id(luns_.size() - 1);
+    lun.set_incarnation(8);
     lun.set_server_name(server_names[0]);
     for (const std::string& name : server_names) {
       proto::LunPath& path = *lun.add_paths();
@@ -79,6 +82,26 @@ TEST_F(MoveControllerTest, LunsOfAnUnresponsiveOwnerAreSpreadAfterTheTimeout) {
   EXPECT_EQ(plan_owners(), "");
   advance_time(250ms, {"b", "c"});
   EXPECT_EQ(plan_owners(), "bc");
+}
+
+TEST_F(MoveControllerTest, RestoredWriterIsFencedOnlyAfterAdoptionAndSilence) {
+  add_lun({"a", "b"});
+  add_unfenced_writer(/*is_fence_destructive=*/true);
+  proto::Lun& lun = luns_[0];
+  lun.clear_paths();
+  lun.set_incarnation(0);
+  advance_time(5s, {});
+  EXPECT_EQ(select_writer("b", /*is_urgent=*/true), 0);
+
+  proto::WatchPaths::Path heartbeat;
+  heartbeat.set_identity("successor");
+  controller_.record_heartbeat(lun, "a", heartbeat, now_);
+  lun.set_incarnation(get_epoch_base(1) + 1);
+  advance_time(1s, {});
+  EXPECT_EQ(select_writer("a", /*is_urgent=*/true), 0);
+  EXPECT_EQ(select_writer("b", /*is_urgent=*/true), 0);
+  advance_time(2s, {});
+  EXPECT_EQ(select_writer("b", /*is_urgent=*/true), 7);
 }
 
 TEST_F(MoveControllerTest, LunLeavesAndAvoidsAPathWithoutStorage) {
