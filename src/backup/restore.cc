@@ -150,7 +150,12 @@ Result<RestoreReport> plan_restore(const Backup& backup, LunEpochs luns) {
                         actual.mapped().uuid());
     }
   }
-  for (const auto& [lun_id, lun] : luns) report.added_lun_ids.push_back(lun_id);
+  for (const auto& [lun_id, lun] : luns) {
+    const bool is_removed =
+        backup.state.get_state()->removed_luns.find_row(lun.uuid()) != nullptr;
+    (is_removed ? report.removed_lun_ids : report.added_lun_ids)
+        .push_back(lun_id);
+  }
   return report;
 }
 

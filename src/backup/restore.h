@@ -35,8 +35,10 @@ struct RestoreReport {
   uint64_t store_epoch = 0;
   // In the backup and on no block server.
   std::vector<LunId> missing_lun_ids;
-  // On a block server and not in the backup.
+  // On a block server and unknown to the backup.
   std::vector<LunId> added_lun_ids;
+  // On a block server, and removed from the volume before the backup.
+  std::vector<LunId> removed_lun_ids;
 };
 
 // Requires that every block server answers and no metadata server that the

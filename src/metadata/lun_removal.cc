@@ -315,10 +315,10 @@ bool is_draining(const State& state, uint64_t address) {
 
 Result<void> check_not_removed(const State& state, const proto::Lun& lun) {
   if (state.removed_luns.find_row(lun.uuid()) == nullptr) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "LUN {} was removed from the volume: delete it from the "
-                    "configuration, and restart {}",
-                    lun.lun_id(), lun.server_name());
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "LUN {} {}: delete it from the configuration, and restart {}",
+      lun.lun_id(), kRemovedLunMessage, lun.server_name());
 }
 
 void list_lun_extents(const State& state, uint64_t address,

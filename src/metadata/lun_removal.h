@@ -2,12 +2,19 @@
 // moves its extents, and its rows are erased. See journal/lun-removal.md.
 #pragma once
 
+#include <string_view>
+
 #include "base/result.h"
 #include "metadata/context.h"
 #include "protocol/lun_removal.pb.h"
 #include "protocol/metadata.pb.h"
 
 namespace arenafs::metadata {
+
+// Part of the error of check_not_removed(), which a block server reports as the
+// problem of the closed LUN.
+inline constexpr std::string_view kRemovedLunMessage =
+    "was removed from the volume";
 
 Result<void> apply_remove_luns(Context& context,
                                const proto::RemoveLuns& request);

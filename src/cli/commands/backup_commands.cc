@@ -15,6 +15,7 @@
 #include "cli/commands.h"
 #include "cli/maintenance_client.h"
 #include "cli/snapshot_client.h"
+#include "metadata/lun_removal.h"
 #include "scrubber/admin_access.h"
 
 namespace arenafs {
@@ -214,6 +215,10 @@ Result<void> run_restore(AdminClient& client,
     fmt::print("LUN {} is not in the backup, and will count as empty\n",
                lun_id);
   }
+  for (const LunId lun_id : report.removed_lun_ids) {
+    fmt::print("LUN {} was removed before the backup, and stays closed\n",
+               lun_id);
+  }
   for (const LunId lun_id : report.missing_lun_ids) {
     fmt::print(stderr,
                "arenafs: LUN {} is in the backup, but on no block server\n",
@@ -248,12 +253,23 @@ Result<void> check_equal_epochs(const ServerStatuses& statuses) {
       fmt::join(store_epochs, ", "));
 }
 
+// Also succeeds for a LUN that the store has removed, which never opens.
 Result<void> check_lun_open(MaintenanceClient& client,
                             const BlockServerConfig& server, LunId lun_id) {
   ASSIGN_OR_RETURN(
       const proto::LunAttachment attachment,
       client.inspect_lun(server.name, server.address, to_integer(lun_id)));
   if (attachment.is_open()) return {};
+  if (attachment.problem().find(metadata::kRemovedLunMessage) !=
+      std::string::npos) {
+    // The problem can be a reply of the lost store.
+    ASSIGN_OR_RETURN(const proto::Topology topology, client.get_topology());
+    if (std::ranges::count(topology.luns(), to_integer(lun_id),
+                           &proto::Lun::lun_id) == 0) {
+      fmt::print("LUN {} is {}\n", lun_id, attachment.problem());
+      return {};
+    }
+  }
   return make_error(ErrorCode::kBusy, "LUN {} on {} is adopted, but {}", lun_id,
                     server.name, attachment.problem());
 }
