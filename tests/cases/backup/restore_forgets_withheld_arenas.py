@@ -11,6 +11,8 @@ from case_calls import fill_volume, list_unreadable_files
 from case_faults import attach_loop_devices
 from case_setup import IS_CONTROL, KIB, MIB, assert_correct, run_and_exit, start_cluster
 
+OPEN_BUG = "N460"
+
 
 # --control takes the backup after the move.
 def run_case() -> None:
