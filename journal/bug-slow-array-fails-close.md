@@ -40,7 +40,7 @@ The runs before had 60 s of load, and those after 200 s.
 
 **A regression.** An independent test of that fix, by a model, let disks stall and recover. The mount took the ended stall for a long call for 120 s, so it left the next stalled server after 30 s instead of 3,
 and with three of four stalled, `close` gave EIO. A call now counts only if the backlog outlasts it, so a server that recovers under other mounts' load can still be misjudged.
-`writes/ended_stall_delays_resend` shows the bug. [A later fix](bug-stalled-disks-fail-close.md) limits the long wait to the first server.
+`writes/ended_stall_delays_resend` shows the bug. The script with four servers passed 5 of 5 runs with the fix, but is no test: its control failed once, as in [N452](bug-stalled-disks-fail-close.md).
 
 That case passed nine runs, and then failed in CI with 30 s, so **the regression remains (N454)**, and the case is expected to fail. A second attempt required two long calls in sequence on one LUN.
 It failed `EvenlySlowServersFailNoClose/BufferedDisk` in 12 of 20 seeds, and was dropped. The fix of the slow array stays, because that bug failed `close` with no fault, and this one needs two stalls and no standby.
@@ -50,4 +50,5 @@ It failed `EvenlySlowServersFailNoClose/BufferedDisk` in 12 of 20 seeds, and was
 ## Open
 
 N432. A caller waits for half of `operation_timeout` after the last progress, and a probe shows none during one disk call. Four simulated buffered servers of 100 KB/s still gave EIO; direct ones did not.
+A later test found that four buffered ones of 200 KB/s give EIO for a file of 8 MiB, and real servers of 80 KB/s did so in one run.
 Two further changes did not help there: an earlier return of suspended LUNs, and counting a queue's progress before a write's own timeout. Shorter disk calls on a slow disk were not tried. The case is `writes/very_long_disk_calls_fail_close`.

@@ -93,7 +93,6 @@ void OverloadRun::stop_load() {
         "the load did not end: " +
         cluster_.get_checkers().violations.get_first_message();
   }
-  is_stopping_ = task_count_ > 0;
 }
 
 uint64_t OverloadRun::get_transferred_size() const {

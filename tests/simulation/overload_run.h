@@ -55,7 +55,7 @@ class OverloadRun {
   void start_renders(Duration interval);
 
   void advance_clock(Duration duration) { simulation_.advance_clock(duration); }
-  // Waits until every file is closed. A new load can then start.
+  // Waits until every file is closed.
   void stop_load();
   // Of all mounts.
   uint64_t get_transferred_size() const;

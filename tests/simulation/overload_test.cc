@@ -36,11 +36,6 @@ class OverloadTest : public testing::TestWithParam<Bottleneck> {
     }
   }
 
-  SimulatedDisk& get_disk(uint64_t index) {
-    return run_->get_cluster().get_simulation().get_disk(
-        fmt::format("block{}", index));
-  }
-
   // Returns the bytes per second of the applications over `duration`, and with
   // `should_stop` until their last call has returned.
   double measure_goodput(Duration duration, bool should_stop) {
@@ -206,37 +201,6 @@ TEST_P(DiskOverloadTest, WritesLeaveStalledServerOfSlowArray) {
   run_->advance_clock(30s);
   limit_server(0, kStalledDiskRate);
   measure_goodput(30s, /*should_stop=*/true);
-}
-
-TEST_P(DiskOverloadTest, WritesReachOnlyWorkingServer) {
-  luns_per_server_ = 1;
-  start_cluster(12, kServerRate);
-  for (uint64_t index = 1; index < 12; ++index) get_disk(index).stall();
-  for (int index = 0; index < 4; ++index)
-    run_->start_writers(run_->add_mount(), 1, 64 * kKiB);
-  measure_goodput(1s, /*should_stop=*/true);
-}
-
-TEST_P(DiskOverloadTest, WritesReachOnlyWorkingServerAfterEndedStall) {
-  luns_per_server_ = 1;
-  start_cluster(4, 4 * kMiB);
-  const std::array mounts = {&run_->add_mount(), &run_->add_mount()};
-  for (OverloadRun::Mount* mount : mounts) run_->start_writers(*mount, 8, kMiB);
-  run_->advance_clock(2s);
-  for (uint64_t index = 0; index < 4; ++index) get_disk(index).stall();
-  run_->advance_clock(15s);
-  // The backlogs outlast the stall, so it counts as a long disk call.
-  for (uint64_t index = 0; index < 4; ++index) {
-    limit_server(index, 600 * kKiB);
-    get_disk(index).resume();
-  }
-  run_->stop_load();
-  run_->advance_clock(10s);
-  limit_server(0, kServerRate);
-  for (uint64_t index = 1; index < 4; ++index) get_disk(index).stall();
-  for (OverloadRun::Mount* mount : mounts)
-    run_->start_writers(*mount, 1, 64 * kKiB);
-  measure_goodput(2s, /*should_stop=*/true);
 }
 
 TEST(StalledArrayTest, CloseFailsAfterOperationTimeout) {

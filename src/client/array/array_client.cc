@@ -26,8 +26,6 @@ constexpr Duration kBacklogTimeout = 3s;
 // On a slow array, it must also be idle for this multiple of a disk call.
 constexpr int kStallRatio = 3;
 constexpr Duration kStallCheckInterval = 500ms;
-// Above every other limit, and safe to add to a time point.
-constexpr Duration kUnlimitedTimeout = 24h;
 // A connection without a reply for this long is dead, even if its server
 // answers on another one.
 constexpr Duration kConnectionTimeout = 15s;
@@ -144,7 +142,7 @@ Task<Result<proto::BlockResponse>> ArrayClient::write_blocks(
   proto::BlockRequest envelope;
   *envelope.mutable_write() = std::move(request);
   const Result<Reply<proto::BlockResponse>> reply = co_await call(
-      operation, lun_id, envelope, compute_write_deadline(lun_id, attempt),
+      operation, lun_id, envelope, runtime_.get_time() + attempt.timeout,
       std::move(payload), attempt);
   if (!reply.has_error()) co_return reply.get_value().message;
   co_await handle_write_error(lun_id, reply.get_error());
@@ -160,7 +158,7 @@ Task<Result<void>> ArrayClient::flush_lun(Operation operation, LunId lun_id,
   request.mutable_flush()->set_incarnation(incarnation);
   const Result<Reply<proto::BlockResponse>> reply =
       co_await call(operation, lun_id, request,
-                    compute_write_deadline(lun_id, attempt), {}, attempt);
+                    runtime_.get_time() + attempt.timeout, {}, attempt);
   if (!reply.has_error()) co_return {};
   co_await handle_write_error(lun_id, reply.get_error());
   co_return reply.get_error();
@@ -174,11 +172,6 @@ Task<void> ArrayClient::handle_write_error(LunId lun_id, Error error) {
   suspend_lun(lun_id, error);
   if (error.code != ErrorCode::kTimeout) co_return;
   const TimePoint failure_time = runtime_.get_time();
-  if (get_monitor(lun_id).get_backlog_time() + kBacklogTimeout > failure_time) {
-    backlog_timeout_luns_.insert(lun_id);
-  } else {
-    backlog_timeout_luns_.erase(lun_id);
-  }
   const Semaphore::Permit permit = co_await verification_mutex_.acquire();
   if (!is_further_timeout || verification_end_time_ >= failure_time) co_return;
   COUNT_EVENT("client.servers_verified");
@@ -315,17 +308,10 @@ TimePoint ArrayClient::extend_write(LunId lun_id, const Connection* connection,
   if (deadline <= now) {
     // The wait for a long disk call is no progress. It requires a server that
     // answers probes.
-    deadline =
-        std::min(monitor.get_progress_time() +
-                     compute_stall_timeout(luns_.at(lun_id).server_name()),
-                 monitor.get_backlog_time() + kBacklogTimeout);
-    if (attempt.stall) {
-      deadline = std::min(
-          std::max(deadline, start_time + attempt.timeout),
-          monitor.get_progress_time() +
-              compute_resend_timeout(lun_id, *attempt.stall, start_time));
-    }
-    return std::min(deadline, now + kStallCheckInterval);
+    return std::min({monitor.get_progress_time() +
+                         compute_stall_timeout(luns_.at(lun_id).server_name()),
+                     monitor.get_backlog_time() + kBacklogTimeout,
+                     now + kStallCheckInterval});
   }
   if (!attempt.is_failing()) upload_progress_time_ = now;
   if (now - start_time >= max_backlog_wait_ / 3) {
@@ -354,39 +340,6 @@ Duration ArrayClient::compute_stall_timeout(const std::string& server_name) {
       disk_calls_[server_name].get_completed_call_duration(now));
   return std::max(kBacklogTimeout, std::min(kStallRatio * call_duration,
                                             max_backlog_wait_ / 3 * 2));
-}
-
-// The LUNs that remain divide half of operation_timeout. A longer wait helps
-// only if long calls end, which those of a stalled disk do not. See
-// journal/bug-stalled-disks-fail-close.md.
-Duration ArrayClient::compute_resend_timeout(LunId lun_id,
-                                             WriteAttempt::Stall stall,
-                                             TimePoint start_time) const {
-  const auto other_count = std::ranges::count_if(luns_, [&](const auto& entry) {
-    return entry.first != lun_id && !is_removed(entry.first) &&
-           !suspended_luns_.contains(entry.first);
-  });
-  if (other_count == 0) return kUnlimitedTimeout;
-  const Duration remaining_duration =
-      stall.first_send_time + max_backlog_wait_ / 3 * 2 - start_time;
-  return std::max(
-      {kBacklogTimeout, remaining_duration / other_count,
-       kStallRatio * get_ended_call_duration(stall.last_send_time)});
-}
-
-TimePoint ArrayClient::compute_write_deadline(LunId lun_id,
-                                              WriteAttempt attempt) const {
-  const TimePoint now = runtime_.get_time();
-  if (!attempt.stall) return now + attempt.timeout;
-  return now + std::min(attempt.timeout,
-                        compute_resend_timeout(lun_id, *attempt.stall, now));
-}
-
-Duration ArrayClient::get_ended_call_duration(TimePoint time) const {
-  Duration duration{};
-  for (const auto& [server_name, meter] : disk_calls_)
-    duration = std::max(duration, meter.get_ended_call_duration(time));
-  return duration;
 }
 
 bool ArrayClient::has_fast_server() const {

@@ -23,14 +23,6 @@ struct WriteAttempt {
   Duration timeout{};
   // The failed uploads since an extent of the uploader last became durable.
   uint64_t failure_count = 0;
-  // Set if the last timeout was in a backlog, which can be stalled. `timeout`
-  // is then only an upper bound, so that time remains for the other LUNs.
-  struct Stall {
-    // When the first and the last write that timed out in this way were sent.
-    TimePoint first_send_time;
-    TimePoint last_send_time;
-  };
-  std::optional<Stall> stall{};
 
   // The writes of such an uploader are no evidence of progress.
   bool is_failing() const { return failure_count > 3; }
@@ -75,11 +67,6 @@ class ArrayClient {
       Operation operation, LunId lun_id, const proto::BlockRequest& request,
       TimePoint deadline, BufferList payload = {}, WriteAttempt attempt = {},
       const proto::LunPath* path = nullptr);
-
-  // Whether the LUN's server reported a backlog at the last timeout of a write.
-  bool has_timed_out_in_backlog(LunId lun_id) const {
-    return backlog_timeout_luns_.contains(lun_id);
-  }
 
   // Suspends the LUN and returns false if it is unreachable or stalled.
   Task<bool> verify_lun(LunId lun_id);
@@ -140,14 +127,6 @@ class ArrayClient {
   // Returns for how long a write to that server waits in a backlog that does
   // not advance.
   Duration compute_stall_timeout(const std::string& server_name);
-  // Returns for how long a write after `stall` may wait in the LUN's backlog
-  // while that does not advance.
-  Duration compute_resend_timeout(LunId lun_id, WriteAttempt::Stall stall,
-                                  TimePoint start_time) const;
-  // Returns the deadline of a new write or flush, before any extension.
-  TimePoint compute_write_deadline(LunId lun_id, WriteAttempt attempt) const;
-  // Returns the longest disk call of any server that has ended since `time`.
-  Duration get_ended_call_duration(TimePoint time) const;
   // Whether any server is reachable, and has not been slow recently.
   bool has_fast_server() const;
   // Avoids the LUNs of that server that are not known to be fast.
@@ -220,7 +199,6 @@ class ArrayClient {
   ReadDelayMeter read_delays_;
   // By the name of the owner.
   std::map<std::string, DiskCallMeter> disk_calls_;
-  std::set<LunId> backlog_timeout_luns_;
   bool is_reloading_luns_ = false;
   // Writes have their own, so that no other request queues behind their
   // payloads.

@@ -94,7 +94,7 @@ uint64_t LogUploader::add_durable_extents(proto::Commit& commit) const {
 void LogUploader::pop_extents(uint64_t position) {
   while (!uploads_.empty() && uploads_.front().position < position) {
     if (runtime_.get_time() - uploads_.front().send_time < kInitialTimeout) {
-      attempt_ = {kInitialTimeout};
+      attempt_.timeout = kInitialTimeout;
     }
     attempt_.failure_count = 0;
     uploads_.pop_front();
@@ -167,7 +167,7 @@ bool LogUploader::rewind() {
     ++rewind_count_;
     ++attempt_.failure_count;
     if (failed->extent->get_outcome()->has_error(ErrorCode::kTimeout))
-      record_timeout(*failed);
+      attempt_.timeout = std::min(2 * attempt_.timeout, kMaxTimeout);
   }
   position_ = failed->position;
   group_position_ = std::min(group_position_, position_);
@@ -181,18 +181,6 @@ bool LogUploader::rewind() {
     if (!is_open) postponed_uploads_.push_front(std::move(upload));
   }
   return is_new_failure;
-}
-
-void LogUploader::record_timeout(const Upload& upload) {
-  attempt_.timeout = std::min(2 * attempt_.timeout, kMaxTimeout);
-  const LunId lun_id = get_lun_id(upload.extent->get_extent().address());
-  if (!array_.has_timed_out_in_backlog(lun_id)) {
-    attempt_.stall.reset();
-  } else if (attempt_.stall) {
-    attempt_.stall->last_send_time = upload.send_time;
-  } else {
-    attempt_.stall = {upload.send_time, upload.send_time};
-  }
 }
 
 void LogUploader::cancel_postponed_uploads() {

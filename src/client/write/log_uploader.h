@@ -72,7 +72,6 @@ class LogUploader {
   // Returns to the first failed upload, and postpones the later ones. Returns
   // whether it has found a failure of the current attempt.
   bool rewind();
-  void record_timeout(const Upload& upload);
   // Their reservations can hold the last free space.
   void cancel_postponed_uploads();
   Task<Result<void>> wait_for_space(Operation operation);

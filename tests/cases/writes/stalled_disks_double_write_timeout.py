@@ -1,6 +1,6 @@
 """The disks of seven of eight block servers stall, and the servers still answer probes. A write
-tried them in turn, with timeouts of 3, 6, 12, 24 and 48 s, so `close` gave EIO although the eighth
-worked (K11: mounts write elsewhere after 3 s).
+tries them in turn, with timeouts of 3, 6, 12, 24 and 48 s, so `close` gives EIO although the eighth
+works (K11: mounts write elsewhere after 3 s).
 
 --control pauses the same servers instead.
 """
@@ -12,6 +12,7 @@ from pathlib import Path
 from case_calls import try_call, write_file
 from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 
+OPEN_BUG = "N452"
 MOUNT_COUNT = 4
 FILE_COUNT = 3
 
