@@ -26,4 +26,4 @@ confirmed, and only after the fault had ended.
 A LUN with a fence method now reopens under a new incarnation once a sync succeeds. That was not extended to other LUNs. The recovery forgets the incarnation,
 and without a path only the incarnation makes the next registration require the same address, so it could take the LUN back after a `lun move`. It needs a separate flag for that, and the simulation's seeds.
 A replica cannot trust its log after a failed sync without reading it again, which is what its restart does. Neither recovery has been attempted.
-`J53LunWithoutFenceMethodStaysReadOnlyAfterAFailedSync` expects the first failure.
+`J53LunWithoutFenceMethodStaysReadOnlyAfterAFailedSync` expects the first failure, and `J53ReplicaDoesNotRejoinAfterAFailedSync` the second.

@@ -32,7 +32,7 @@ into a namespace of its own, and attaches the new mount there. The daemon then d
 
 If the crash fails a lookup of the mount point, older kernels detach the submount at once (`fuse_dentry_revalidate`, `d_invalidate`). So the supervisor reads the mount table once per second, and counts its last two samples too.
 
-**Cost.** A node with a submount, or that had one in the last 2 s, needs an administrator after a crash.
+**Cost.** A node with a submount, or that had one in the last 2 s, needs an administrator after a crash. The case is `daemon/submount_prevents_restart`.
 
 ## Tests
 

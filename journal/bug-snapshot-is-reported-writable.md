@@ -14,6 +14,6 @@
 
 **Cost.** Only inside snapshots: one inspection for each GETATTR.
 
-**What remains.** The number and the arguments of a 32-bit program's call are ambiguous in `/proc`, so it gets the mode's answer.
+**What remains.** The number and the arguments of a 32-bit program's call are ambiguous in `/proc`, so it gets the mode's answer. The case is `snapshots/snapshot_is_writable_for_32_bit_program`.
 
 **Test.** `snapshots/snapshot_is_reported_writable`.

@@ -33,4 +33,4 @@ The mode gave files a timeout, which the kernel honours after a suspend without 
 The timer that zeroed a delayed reply's timeout went with it. In the default mode every walk first asks the daemon about its origin, so a
 late timeout is harmless, and the pause tests pass without the timer.
 
-A hypervisor that stops the guest's clock still defeats any lease, that of NFS too. It is an assumption of the promise, in `docs/promises.md`.
+A hypervisor that stops the guest's clock still defeats any lease, that of NFS too. `leases/stopped_clock_extends_cache_lease` shows it.

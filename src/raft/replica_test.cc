@@ -1,6 +1,7 @@
 #include "raft/replica.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/counter.h"
 #include "net/channel.h"
@@ -371,6 +372,17 @@ TEST_F(ReplicaTest, FailedSyncTakesReplicaOutUntilRestart) {
   group_->kill_node(leader);
   group_->start_node(leader);
   EXPECT_TRUE(group_->wait_until_converged());
+}
+
+TEST_F(ReplicaTest, J53ReplicaDoesNotRejoinAfterAFailedSync) {
+  Node& leader = start_group(3);
+  group_->get_disk(leader).get_options().sync_error_probability = 1;
+  leader.replica->propose("a").get_value();
+  group_->simulation.advance_clock(1s);
+  group_->get_disk(leader).get_options() = {};
+  commit_commands(1);
+  const bool has_rejoined = group_->wait_until_converged(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_rejoined), "has_rejoined");
 }
 
 TEST_F(ReplicaTest, FailedWritesAreRetriedWithoutRestart) {

@@ -132,6 +132,15 @@ def test_open_bugs_are_known_issues():
             if bug_id and f"| {bug_id} |" not in known_issues} == {}
 
 
+def test_known_issues_have_a_test_or_state_its_absence():
+    known_issues = (REPOSITORY / "docs/known-issues.md").read_text()
+    tested_ids = {read_constant(name, "OPEN_BUG") for name in NAMES}
+    rows = re.findall(r"^\| ([A-Z]\d+) \|(.*)", known_issues, re.MULTILINE)
+    assert rows
+    assert [bug_id for bug_id, text in rows if bug_id not in tested_ids
+            and not re.search(r"\(`\w+Test`|no (case|test)|^ Untested", text)] == []
+
+
 def test_layouts_list_only_existing_scripts():
     assert {f"{directory}/{stem}" for table in tomllib.loads(LAYOUTS_PATH.read_text()).values()
             for directory, stems in table.items() for stem in stems} <= set(NAMES)
