@@ -26,3 +26,6 @@ and so is a process of this volume that is no block server.
 **Cost.** A paused block server that has no open connection is called at its two addresses in turn, as one that is down already was. If one of them drops packets, the first call after the pause can take 1 s.
 
 **Tests.** `consensus/occupied_former_block_address_blocks_start` and `ArrayWatermarkStoreTest.ForeignListenerSelectsTheAnnouncedAddress`.
+
+**Its effect on the tests.** Eleven cases cut a replica off with a proxy at a block server's configured address. With the fix, the replica left that proxy for the announced address, so `partitioned_store_keeps_mapped_pages` failed,
+and the others could have passed without their partition. `libport_redirect.so` now sends both addresses to the proxy.

@@ -2,6 +2,7 @@
 
 import signal
 
+from fault_cluster import get_redirect_environment
 from tcp_proxy import Proxy, ProxyGroup, ProxyLoop
 
 
@@ -39,7 +40,7 @@ def insert_array_proxies(cluster, replica_name):
         config_path = cluster.write_config_variant(f"proxies-{names[0]}.toml", replacements)
         cluster.kill(*names, signal_number=signal.SIGTERM)
         for name in names:
-            cluster.start_process(name, config_path)
+            cluster.start_process(name, config_path, get_redirect_environment(proxies))
         cluster.run_command("wait-healthy")
 
     restart_behind_proxies([replica_name], cluster.get_names("block-"))

@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from fault_cluster import FaultCluster
+from fault_cluster import FaultCluster, get_redirect_environment
 from tcp_proxy import Proxy, ProxyGroup, ProxyLoop
 
 
@@ -17,7 +17,7 @@ def insert_watermark_proxies(cluster: FaultCluster) -> ProxyGroup:
     names = cluster.get_names("metadata-")
     cluster.kill(*names, signal_number=signal.SIGTERM)
     for name in names:
-        cluster.start_process(name, config_path)
+        cluster.start_process(name, config_path, get_redirect_environment(proxies))
     cluster.run_command("wait-healthy")
     cluster.wait_until_writable(0)
     return proxies

@@ -5,6 +5,7 @@ import dataclasses
 import os
 import signal
 import time
+from collections.abc import Iterable
 
 import pytest
 
@@ -27,6 +28,19 @@ def get_mount_names(indexes):
 
 def sleep_until(end_time):
     time.sleep(max(0, end_time - time.monotonic()))
+
+
+def get_library_path(file_name: str) -> str:
+    library_path = BUILD_DIRECTORY / file_name
+    assert library_path.exists(), f"{library_path} is missing: run scripts/build.sh all"
+    return str(library_path)
+
+
+def get_redirect_environment(proxies: Iterable[Proxy]) -> dict[str, str]:
+    """Keeps a replica behind `proxies`, although each block server announces its own address."""
+    return {"LD_PRELOAD": get_library_path("libport_redirect.so")} | {
+        f"ARENAFS_REDIRECT_PORT_{proxy.target_port}": proxy.address.partition(":")[2]
+        for proxy in proxies}
 
 
 @dataclasses.dataclass
@@ -117,11 +131,10 @@ class FaultCluster(Cluster):
 
     def preload_library(self, file_name, names, config_path=None, **environment):
         """Restarts the servers `names` with a library of the build directory."""
-        library_path = BUILD_DIRECTORY / file_name
-        assert library_path.exists(), f"{library_path} is missing: run scripts/build.sh all"
+        library_path = get_library_path(file_name)
         self.kill(*names, signal_number=signal.SIGTERM)
         for name in names:
-            self.start_process(name, config_path, environment | {"LD_PRELOAD": str(library_path)})
+            self.start_process(name, config_path, environment | {"LD_PRELOAD": library_path})
         self.start()
 
     @contextlib.contextmanager

@@ -134,7 +134,7 @@ class Proxy:
         host, port = target_address.split(":")
         assert host == LOOPBACK_HOST, f"target_address={target_address} is not on loopback"
         self._loop = loop
-        self._target_port = int(port)
+        self.target_port = int(port)
         self._policies = {Direction.REQUESTS: FORWARD, Direction.REPLIES: FORWARD}
         # The event loop references tasks only weakly.
         self._pipes_by_task = {}
@@ -168,7 +168,7 @@ class Proxy:
     async def _forward_connection(self, client_reader, client_writer, pipes):
         try:
             server_reader, server_writer = await asyncio.open_connection(
-                LOOPBACK_HOST, self._target_port, limit=READ_SIZE)
+                LOOPBACK_HOST, self.target_port, limit=READ_SIZE)
         except OSError:
             client_writer.transport.abort()
             return

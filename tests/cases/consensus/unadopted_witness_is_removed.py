@@ -10,6 +10,7 @@ import time
 
 from administration import edit_config, pop_server
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
+from fault_cluster import get_redirect_environment
 from harness import wait_until
 from tcp_proxy import BLACK_HOLE, FORWARD, Proxy, ProxyLoop
 
@@ -49,8 +50,10 @@ def run_case() -> None:
         proxy = Proxy(ProxyLoop(), address)
         proxy_path = cluster.write_config_variant("proxy.toml", {address: proxy.address})
         cluster.kill(*names, signal_number=signal.SIGTERM)
-        for name in ("block-0", "block-2", *names):
-            cluster.start_process(name, proxy_path if name in names else None)
+        for name in ("block-0", "block-2"):
+            cluster.start_process(name)
+        for name in names:
+            cluster.start_process(name, proxy_path, get_redirect_environment([proxy]))
         cluster.wait_until_writable(0)
         # The replicas reach block-2 only after the move, which widens a window of 200 ms.
         proxy.set_policy(BLACK_HOLE)
