@@ -48,4 +48,4 @@ The installation of the decoded chunks, which I suspected, takes only 0.07 s. Tw
 | 8 of those cores, load average about 50: median and range of 7 | 1,686; 1,422 to 2,082 | 1,706; 1,430 to 2,547 | 1,503; 1,163 to 1,694 |
 
 So the reader gains only where threads wait for a CPU, and reading the log beside it takes 0.1 to 0.3 s longer. On 8 cores the CPU time allows no less than 1 s. The rest of it is spread over the searches of the parallel checks.
-Nothing was measured at 9 million files, so G21 stays open.
+[At full size](full-size-0.9.1.md#power-losses-of-all-221-machines), one of three restarts still took over 20 s, so G21 stays open.
