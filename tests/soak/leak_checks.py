@@ -63,17 +63,21 @@ def wait_for_closed_pipes(pid: int, timeout: float = TIMEOUT_SECONDS) -> None:
                f"pid={pid} had no pooled pipe", timeout)
 
 
-def list_remote_ports(pid: int) -> list[int]:
-    """Returns the remote port of each established IPv4 connection of `pid`, if it still runs."""
+def list_port_pairs(pid: int) -> list[tuple[int, ...]]:
+    """Returns the local and the remote port of each established IPv4 connection of `pid`."""
     try:
         targets = set(list_descriptor_targets(pid))
         rows = [line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
     except (FileNotFoundError, ProcessLookupError):
         return []
     # The table can repeat a row while other sockets open.
-    ports_by_inode = {row[9]: int(row[2].split(":")[1], 16) for row in rows
-                      if row[3] == TCP_ESTABLISHED}
-    return [port for inode, port in ports_by_inode.items() if f"socket:[{inode}]" in targets]
+    ports_by_inode = {row[9]: tuple(int(address.split(":")[1], 16) for address in row[1:3])
+                      for row in rows if row[3] == TCP_ESTABLISHED}
+    return [ports for inode, ports in ports_by_inode.items() if f"socket:[{inode}]" in targets]
+
+
+def list_remote_ports(pid: int) -> list[int]:
+    return [remote_port for _, remote_port in list_port_pairs(pid)]
 
 
 def count_array_connections(cluster, server_names_by_port: dict[int, str]) -> Counter:
@@ -114,12 +118,17 @@ def list_common_roles(samples):
 class ResourceMonitor:
     """Samples processes that must not exit. As a context manager, it does so periodically."""
 
-    def __init__(self, pids_by_name, get_role=lambda name: "", count_connections=Counter):
+    def __init__(self, pids_by_name, get_role=lambda name: "", count_connections=Counter,
+                 listening_ports_by_name=None):
         """Only samples with the same `get_role(name)` are compared.
 
         `count_connections()` is as count_array_connections(). Those connections are checked against
         MAX_ARRAY_CONNECTION_COUNT, and are no part of the descriptor_count of either end.
+
+        Nor are the established connections to a port in `listening_ports_by_name`. Their peers hold
+        them open, so a leak of one shows in the peer's descriptor_count.
         """
+        self._listening_ports_by_name = listening_ports_by_name or {}
         self._count_connections = count_connections
         self._connection_samples = []
         self._pids_by_name = pids_by_name
@@ -150,6 +159,8 @@ class ResourceMonitor:
             usage = read_resource_usage(pid, name.startswith("block-"))
             usage["descriptor_count"] -= sum(count for names, count in connection_counts.items()
                                              if name in names)
+            if port := self._listening_ports_by_name.get(name):
+                usage["descriptor_count"] -= sum(pair[0] == port for pair in list_port_pairs(pid))
             for resource, value in usage.items():
                 self._samples[name, resource].append((role, value))
 

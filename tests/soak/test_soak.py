@@ -15,7 +15,7 @@ from fault_cluster import FaultCluster
 from history_run import HistoryRun
 from leak_checks import (ResourceMonitor, assert_connections_have_channels, assert_no_leaked_space,
                          count_array_connections, read_role, wait_for_closed_pipes)
-from soak_harness import BLOCK_SERVER_COUNT, MIN_MOUNT_COUNT, SoakHarness
+from soak_harness import BLOCK_SERVER_COUNT, LONG_LIVED_REPLICA, MIN_MOUNT_COUNT, SoakHarness
 
 pytestmark = pytest.mark.long
 
@@ -62,8 +62,12 @@ def test_soak(soak_cluster, seed, has_faults):
         deadline = time.monotonic() + float(os.environ.get("ARENAFS_SOAK_SECONDS", 3600))
         server_names_by_port = harness.get_server_names_by_port()
         count_connections = partial(count_array_connections, soak_cluster, server_names_by_port)
+        # The restarts of its peers change the number of a replica's accepted connections by 20.
+        replica_port = int(soak_cluster.get_address(LONG_LIVED_REPLICA).rsplit(":", 1)[1])
+        listening_ports = {LONG_LIVED_REPLICA: replica_port} if has_faults else {}
         with ResourceMonitor({name: soak_cluster.get_pid(name) for name in names},
-                             partial(read_role, soak_cluster), count_connections) as monitor:
+                             partial(read_role, soak_cluster), count_connections,
+                             listening_ports) as monitor:
             while time.monotonic() < deadline:
                 harness.run_round(*next(rounds))
         leaks = monitor.list_leaks()

@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 from collections import Counter
+from contextlib import ExitStack
 
 import feature_load
 import pytest
@@ -95,6 +96,23 @@ def test_large_mount_has_no_larger_tolerance(monkeypatch, growth_mib, expected_l
                             lambda *_: {"memory_kib": size_mib * 1024, "descriptor_count": 0})
         monitor.take_sample()
     assert monitor.list_leaks() == expected_leaks
+
+
+@pytest.mark.parametrize("is_closed_by_peer", [False, True])
+def test_accepted_connection_is_a_leak_once_its_peer_has_closed(monkeypatch, is_closed_by_peer):
+    with socket.create_server(("127.0.0.1", 0)) as listener, ExitStack() as stack:
+        monitor = ResourceMonitor({"replica": os.getpid()},
+                                  listening_ports_by_name={"replica": listener.getsockname()[1]})
+        for accepted_count in range(1, 21):
+            peer = stack.enter_context(socket.create_connection(listener.getsockname()))
+            connection = stack.enter_context(listener.accept()[0])
+            if is_closed_by_peer:
+                peer.close()
+                assert connection.recv(1) == b""
+            monkeypatch.setattr("leak_checks.read_resource_usage",
+                                lambda *_: {"descriptor_count": accepted_count})
+            monitor.take_sample()
+    assert bool(monitor.list_leaks()) == is_closed_by_peer
 
 
 def test_pipe_check_fails_with_a_third_descriptor():
