@@ -54,8 +54,8 @@ That also rules out a longer timeout for a file that was written again, and acqu
 
 - Stores to a mapping take only the exclusive page lease. Marking its holder's files was rejected on paper: a read or an `fchmod` through an `O_RDWR` descriptor takes that lease too, and it ends only after `close` has returned. So a crash would mark closed files.
 - A rewrite of all committed bytes or a write at the end clears the mark, although dropped bytes can be missing. To the store, that is the same as a job that renders the file again or resumes.
-- `failed_close_precedes_remote_rename`, from an independent test of the cluster, by a model: a holder that renews but cannot reach the array lets the rename pass after 1 s, even after a failed `close`. Its data is not dropped yet, but can be later.
-  No fix was built. Refusing every such rename would fail it for intact files in a short outage (`intact_open_file_cannot_replace_frame`). A fix for the failed `close` alone needs a mark that the later commit removes.
+- A holder that renews but cannot reach the array lets the rename pass after 1 s. Its data is not dropped yet, but can be later.
+  Refusing every such rename would fail it for intact files in a short outage (`intact_open_file_cannot_replace_frame`). It is refused [after a failed `close`](bug-failed-close-precedes-remote-rename.md).
 - N433, in `just_synced_file_of_dead_mount_cannot_be_published`. [Lost replies](bug-lost-reply-blocks-publication.md) no longer cause it, with the exceptions there.
 
 The rest of N433 cannot be decided by the store. Take a run in which a mount holds a write lease, has committed everything, and then dies or falls silent. In a second run it also accepts one write just before that.

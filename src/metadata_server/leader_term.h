@@ -109,6 +109,8 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   absl::flat_hash_map<std::string, TimePoint> block_server_request_times;
   // Renew.activity of each live generation.
   absl::flat_hash_map<Generation, std::string> member_activities;
+  // The write leases whose holders have reported a failed close of the file.
+  std::map<InodeId, LeaseEpoch> failed_close_epochs;
   // The LUNs that each live scrubber cannot reach.
   std::map<Generation, std::set<LunId>> unreachable_luns;
   // The latest list that was sent, once a block server has acknowledged it.

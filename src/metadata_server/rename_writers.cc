@@ -10,6 +10,12 @@ namespace {
 
 constexpr Duration kRenewalPollInterval = 50ms;
 
+bool has_failed_close(const LeaderTerm& term, InodeId inode_id,
+                      LeaseEpoch epoch) {
+  const auto entry = term.failed_close_epochs.find(inode_id);
+  return entry != term.failed_close_epochs.end() && entry->second == epoch;
+}
+
 }  // namespace
 
 std::vector<InodeId> list_leased_replacements(const LeaderTerm& term,
@@ -37,6 +43,18 @@ std::vector<InodeId> list_leased_replacements(const LeaderTerm& term,
   return inode_ids;
 }
 
+void record_failed_close(LeaderTerm& term, const proto::Mutation& request) {
+  const proto::ReportFailedClose& report = request.report_failed_close();
+  if (!request.has_report_failed_close() ||
+      report.kind() == proto::ReportFailedClose::FAILED_READ) {
+    return;
+  }
+  const InodeId inode_id{report.inode_id()};
+  const auto lease = term.state.find_write_lease(inode_id);
+  if (lease && lease->generation == Generation{request.generation()})
+    term.failed_close_epochs[inode_id] = lease->epoch;
+}
+
 Task<bool> wait_for_rename_writers(LeaderTerm& term, proto::Mutation& request,
                                    TimePoint deadline) {
   const std::vector<InodeId> inode_ids =
@@ -47,7 +65,8 @@ Task<bool> wait_for_rename_writers(LeaderTerm& term, proto::Mutation& request,
   const auto has_silent_writer = [&](InodeId inode_id) {
     const auto lease = term.state.find_write_lease(inode_id);
     return lease &&
-           term.fences.get_renewal_time(lease->generation) < start_time;
+           (term.fences.get_renewal_time(lease->generation) < start_time ||
+            has_failed_close(term, inode_id, lease->epoch));
   };
   co_await request_lease_releases(term, inode_ids);
   while (term.is_active() &&
@@ -55,10 +74,11 @@ Task<bool> wait_for_rename_writers(LeaderTerm& term, proto::Mutation& request,
     if (term.runtime.get_time() >= deadline) {
       request.set_has_silent_writer(true);
       co_return std::ranges::any_of(inode_ids, [&](InodeId inode_id) {
-        return has_silent_writer(inode_id) &&
-               term.fences.is_expired(
-                   term.state.find_write_lease(inode_id)->generation,
-                   term.runtime.get_time());
+        if (!has_silent_writer(inode_id)) return false;
+        const auto lease = term.state.find_write_lease(inode_id);
+        return has_failed_close(term, inode_id, lease->epoch) ||
+               term.fences.is_expired(lease->generation,
+                                      term.runtime.get_time());
       });
     }
     co_await term.runtime.sleep_for(kRenewalPollInterval);

@@ -19,9 +19,14 @@ class LeaderTerm;
 std::vector<InodeId> list_leased_replacements(const LeaderTerm& term,
                                               const proto::Mutation& request);
 
-// Waits until each of those leases has ended, or its holder has renewed its
+// If `request` reports a failed close of a file whose write lease its sender
+// holds, no renewal ends a rename's wait for that lease.
+void record_failed_close(LeaderTerm& term, const proto::Mutation& request);
+
+// Waits until each listed lease has ended, or its holder has renewed its
 // membership. Sets `request.has_silent_writer` at `deadline`. Revokes no lease.
-// Returns whether the membership lease of such a holder has expired by then.
+// Returns whether the rename must then fail, because such a holder has reported
+// a failed close, or its membership lease has expired.
 Task<bool> wait_for_rename_writers(LeaderTerm& term, proto::Mutation& request,
                                    TimePoint deadline);
 

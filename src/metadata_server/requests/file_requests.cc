@@ -254,6 +254,7 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
   CO_RETURN_IF_ERROR(check_lease(term, generation));
   CO_ASSIGN_OR_RETURN(const AdmissionControl::Ticket ticket,
                       term.admission.admit_request(generation));
+  record_failed_close(term, request);
   const TimePoint deadline = term.runtime.get_time() + kMaxServerWait;
   // execute_mutation() consumes `request`.
   std::vector<uint32_t> excluded_lun_ids;
@@ -268,20 +269,20 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
   const bool needs_space =
       request.has_acquire_grant() && !request.acquire_grant().is_prefetch();
   co_await wait_for_earlier_writes(term, request);
-  bool has_expired_writer = false;
+  bool has_failed_writer = false;
   if (request.has_rename())
-    has_expired_writer =
+    has_failed_writer =
         co_await wait_for_rename_writers(term, request, deadline);
   std::vector<InodeId> entering_ids = list_entering_inodes(term, request);
   CO_ASSIGN_OR_RETURN(
       AppliedCommand applied,
       co_await execute_mutation(term, ticket, request, deadline));
-  // Its fence can be held for a minute, and the rename holds the kernel's
+  // Its fence or its commit can take minutes, and the rename holds the kernel's
   // locks.
-  if (has_expired_writer && applied.result.has_error(ErrorCode::kWouldBlock)) {
+  if (has_failed_writer && applied.result.has_error(ErrorCode::kWouldBlock)) {
     applied.result =
         make_error(ErrorCode::kStaleWriteLease,
-                   "the file may lack data that a silent mount had accepted");
+                   "the file may lack data that another mount had accepted");
   }
   if (needs_space) {
     co_await resolve_grant_refusal(term, generation,

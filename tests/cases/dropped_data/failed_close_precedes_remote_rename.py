@@ -1,6 +1,6 @@
 """A mount cannot reach the array, so the close of a new file fails, which a job's exit ignores. The
-mount still renews its lease. Another mount's rename replaces a good frame with the empty file,
-although the same rename fails on the first mount. A restart of that mount makes it permanent.
+mount still renews its lease. Another mount's rename must not replace a good frame with the empty
+file, which a restart of the first mount would make permanent.
 
 --control keeps the array reachable.
 """
@@ -11,8 +11,6 @@ from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_clus
 from file_agent import FileAgent, generate_data
 from scenarios.later_writes import fails_with_eio
 from tcp_proxy import HOLD
-
-OPEN_BUG = "J8"
 
 
 def run_case() -> None:
