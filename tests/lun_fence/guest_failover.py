@@ -96,6 +96,7 @@ def test_luns_move_and_no_write_of_the_old_owner_lands(array, cluster):
     contents |= write_frames(cluster, "third")
     wait_for_owners(cluster, "block-0", "block-0", allows_withheld_space=True)
     cluster.start()
+    wait_for_owners(cluster, "block-0", "block-1", allows_withheld_space=True)
     cluster.run_command("lun", "move", 1, "--reuse-space")
     wait_for_owners(cluster, "block-0", "block-1")
     verify_frames(cluster, contents)

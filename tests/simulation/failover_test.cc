@@ -152,6 +152,8 @@ TEST_P(FailoverTest, FramesStayWithinTheirLimitAndTheLunReturns) {
       }
       EXPECT_TRUE(scenario.cluster.poll_until(
           [&] { return get_lun(LunId{0}).server_name() == "block0"; }));
+      EXPECT_TRUE(scenario.cluster.wait_until(
+          [&] { return count_unreleased_writers() == 0; }, 121s));
       EXPECT_EQ(scenario.finish_run(), "");
     }
   }
