@@ -318,6 +318,17 @@ Result<void> check_pending_truncation(Request request, const FileHandle* file) {
   return request.get_client().check_deallocation(file);
 }
 
+// Whether a resize to `size` that has failed with `code` is known to have kept
+// the size. The store can also lack space after the first step has set it.
+Task<bool> is_resize_refused(Client& client, InodeId inode_id, uint64_t size,
+                             ErrorCode code) {
+  if (code != ErrorCode::kNoSpace && code != ErrorCode::kQuotaExceeded)
+    co_return false;
+  const Result<proto::Attributes> current =
+      co_await client.get_attributes(inode_id);
+  co_return !current.has_error() && current.get_value().size() != size;
+}
+
 Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
                                   struct stat values, int fields,
                                   fuse_file_info info) {
@@ -364,8 +375,14 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   const Result<proto::Attributes> attributes =
       co_await overwrite.run_mutation(std::move(updating), fields);
   if (attributes.has_error()) {
-    if ((fields & FUSE_SET_ATTR_SIZE) != 0)
-      file_system.pages.record_hidden_resize(inode_id, values.st_size);
+    if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+      // A drop of dirty pages can fail the next truncation.
+      const bool is_refused = co_await is_resize_refused(
+          file_system.client, inode_id, values.st_size,
+          attributes.get_error().code);
+      if (!is_refused)
+        file_system.pages.record_hidden_resize(inode_id, values.st_size);
+    }
     co_return attributes.get_error();
   }
   const struct stat status = request.make_entry(attributes.get_value()).attr;

@@ -153,6 +153,14 @@ Task<Result<std::optional<OpenedFile>>> create_or_open_file(
                                                   : ErrorCode::kStaleInode,
                            "the name now has mode={:o}", existing_mode);
     }
+    // The kernel must truncate it, under the inode's lock. A drop of dirty
+    // pages without that lock can deadlock with another truncation.
+    const InodeId inode_id{existing.get_value().inode_id()};
+    if ((flags & O_TRUNC) != 0 &&
+        request.get_file_system().pages.can_have_pages(inode_id)) {
+      co_return make_error(ErrorCode::kStaleInode,
+                           "the name now has inode_id={} with pages", inode_id);
+    }
     opened = co_await open_existing_file(request, existing.get_value(), flags);
     if (!opened.has_error(ErrorCode::kStaleInode)) {
       co_return convert_to_optional(std::move(opened));
