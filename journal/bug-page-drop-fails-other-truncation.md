@@ -8,3 +8,4 @@
 | A file hung for good in one of four runs of racing `open(O_CREAT \| O_TRUNC)`, `link`, stores and `ftruncate` | A `CREATE` does not have the inode's lock, so its drop could begin during a truncation. By the kernel's stacks, that waited for a raise of the size, the raise for the page, and the drop for the blocked writeback | Such a `CREATE` gives ESTALE if the file can have pages. The kernel then repeats the open, and truncates the file itself | `mappings/truncating_create_deadlocks_truncation` |
 
 **Cost.** An open that loses that race twice gives ESTALE. A `CREATE` still drops pages that were first loaded during its own truncation, so the deadlock remains possible in that interval.
+Without that drop, those pages would keep erased bytes, which is worse. The refused `ftruncate` of a fenced descriptor also still drops pages. Both remainders are N461.
