@@ -18,6 +18,9 @@ One run each, on one machine of 32 cores with load averages of 80 to 280. `1784a
 | `asan`, the script's tests on real processes | `1784a672` | 1,376 passed, 7 skipped, **2 failed**. No report | 30 |
 | `tsan`, the same | `1784a672` | 1,375 passed, 7 skipped, **2 failed**, and the interruption of one of those left 1 without a result. **2 reports** | 35 |
 | `tsan`, unit tests with 3 seeds, without `fuzz_test` | `1784a672` | 144 shards passed. Three shards of the simulation were stopped at 12 to 18 GB each | 29 |
+| `tsan`, tests on real processes, interrupted, without a suppression of thread leaks | `760cdebd` | 591 passed, 7 skipped. No report | 9 |
+| `asan`, the same, interrupted | `760cdebd` | 48 passed, **2 failed**. No report | 5 |
+| Unit tests with 3 seeds, interrupted | `760cdebd` | 56 shards passed with `asan`, and 60 with `tsan` | 9 |
 | Short soaks to try the changed checks, of 40, 330 and 70 s | `7bc27011` and its neighbours | The second passed. The others were too short: the caches still filled, or the replica had no role in both quarters | 10 |
 
 The simulation did not run with `asan`, so `scripts/test-sanitizers.sh` has not run as a whole.
@@ -30,6 +33,8 @@ The simulation did not run with `asan`, so `scripts/test-sanitizers.sh` has not 
 | `tsan`: `test_file_is_compacted_during_random_overwrites`, interrupted after 10 minutes | Beside the writer, 16 to 18 MiB stayed in use, for a bound of 9. A compaction took 2 s. With `tsan`, the test now checks that bound only after the writer has ended, and passes |
 | `tsan`: `test_unmount_succeeds_while_entries_are_pruned` | **Not confirmed.** The daemon logged nothing after `umount`, as if another program's mount namespace had a copy. 20 further runs passed. [A run before 0.9.0](relaxed-tests.md#threadsanitizer) had the same symptom |
 | `asan`: `test_caller_that_wakes_after_the_lease_has_ended[entry]` | **Not explained.** Its set-up failed: the caller slept instead of waiting for its CPU. The check of the result did not run |
+| `asan`, `760cdebd`: `test_page_shows_the_cluster_with_hostile_names` | **Not confirmed.** The page listed one failed close too few. That file may have been committed before the fence, in a slow set-up. It had passed on `1784a672` |
+| `asan`, `760cdebd`: `test_fence_beside_hole_punches_and_faults_ends_the_lease[baseline]` | **Not explained.** The process that punches holes exited with 1, without a traceback. It had passed on `1784a672` |
 
 ## The soak's checks
 
