@@ -7,7 +7,8 @@ So it was with an overlay root whose lower layer was on the volume, with a subdi
 
 **Cause.** The daemon opens each restricted copy by its path. A path through the dead mount gives ENOTCONN, or ESTALE through an overlay, which counted as a failure to retain the copy.
 
-**Fix.** Those errors and ENAMETOOLONG count as those of a covered copy do: the path reaches no replacement either.
+**Fix.** Those errors and ENAMETOOLONG count as those of a covered copy do: the absolute path reaches no replacement either.
+A later independent test, by a model, showed that a working directory still can, as in 0.9.0 (`daemon/restart_makes_unreachable_copy_writable`, G4).
 
 **What remains (G4).** Neither has had an attempt at a fix.
 

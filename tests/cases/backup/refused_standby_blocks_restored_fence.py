@@ -16,6 +16,7 @@ from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, 
 from fault_cluster import FaultCluster
 from harness import wait_until
 
+OPEN_BUG = "N462"
 FENCE_TIMEOUT_SECONDS = 35
 
 
