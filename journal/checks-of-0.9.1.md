@@ -1,5 +1,36 @@
 # Checks of 0.9.1
 
+## On the final source
+
+`7af0c106`, one run each. The long tests and sanitizers ran together and beside CI, at a load average that fell from about 240 to 80.
+
+| Check | Result |
+|---|---|
+| An independent recorder and checker, 120 s under two concurrent faults | No violation in 147,331 calls |
+| The same with the library on half of the mounts, and power losses of block servers | **The first run reported 462 calls without a lease.** The same seed again, and another, had no violation in 253,690 calls |
+| A tester's extension of it, with crash loops, stalls, backups and quotas, twice | No violation in 160,001 calls |
+| 10,000 new simulation seeds, from 1,000,001 | **One failed** (N463) |
+| The long history tests, one of them shortened to 20 minutes, and the maintenance tests | 10 passed |
+| The long fault tests | 26 passed, and **4 failed**. Those passed at a load of 35, with a slowest frame of 2.1 s for 120 mounts |
+| pjdfstest, `fsx` and fio, without and with the library | 20 passed each |
+| Both soaks of 30 minutes | No violation in 1.6 million operations, but **both failed their checks of leaks**, and so ended before `fsck` |
+| The soak without faults for 8 minutes, at a lower load | Passed |
+| `asan` and `tsan`: unit tests with 3 seeds, without the simulation | Passed |
+| The same on real processes | 1,392 passed and **1 failed** with each. No report |
+| `scsi` failover in a guest with Linux 6.1 | Passed. NVMe was skipped |
+
+| Failure | Explanation |
+|---|---|
+| Calls without a lease | The printed calls began 7 ms after the end of a replica's partition, inside the mount's own. The recorder's two faults share one proxy, and the first to end restores it. One of those calls took a lock, so the mount did reach the leader. The record was not kept, so this rests on its log and the recorder's code |
+| Seed 1,004,699 | On a full array with `operation_timeout = 8s`, a write waited 3.8 s for a writer that was waiting for space, and then for space itself. It gave EIO instead of ENOSPC. No fix was tried |
+| The long fault tests | Three missed a time limit, by 0.01 to 0.21 s. In the fourth, the test's own proxies ran out of descriptors before its fault |
+| The soaks | Three mounts' threads rose from about 12 to 25, and two mounts' memory by up to 12 MiB after the first quarter, as the machine's load fell. The short soak had 25 to 28 threads from its start to its end, so I take that for throughput. With faults, the replica also had 7 more descriptors. **No full soak has confirmed this** |
+| `asan`: `test_page_shows_the_cluster_with_hostile_names` | Probably its first write leases ended after 5 idle seconds, while it still damaged other files. It now takes them last, and has not run with `asan` since |
+| `tsan`: `test_failover_and_takeover_cause_no_error` | One `rename` gave ESTALE, as J23 describes |
+| CI beside those tests: 22 tests of the library | It served none of their calls. It uses the first 256 mounts of a namespace, and the other tests had added over 120. CI passed once they were gone |
+
+CI on nine CPUs, at `0f7a1db6`, took 2,515 s. One case failed, because [a fix had ended its partition](bug-silent-former-address.md).
+
 ## Long tests and sanitizers, before the last fixes
 
 One run each, on one machine of 32 cores with load averages of 80 to 280. `1784a672` is 0.9.0.

@@ -122,6 +122,8 @@ def test_page_shows_the_cluster_with_hostile_names(cluster, page):
     (cluster.get_mount_path(0) / "open").mkdir()
     for name in HOSTILE_NAMES:
         cluster.write_damaged_file(name)
+    # An idle write lease ends after 5 s.
+    for name in HOSTILE_NAMES:
         cluster.hold_write_lease(agent, cluster.get_mount_path(1) / "open" / os.fsdecode(name))
     cluster.run_command("fence", "mount-1")
     cluster.run_scrub_pass()
